@@ -74,6 +74,14 @@ impl<T> Receiver<T> {
         self.value.borrow_and_update()
     }
 
+    pub fn has_changed(&self) -> Result<bool, Closed> {
+        self.value.has_changed().map_err(|_| Closed)
+    }
+
+    pub fn mark_changed(&mut self) {
+        self.value.mark_changed();
+    }
+
     pub fn mark_unchanged(&mut self) {
         self.value.mark_unchanged();
     }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use silt_cells::CellRun;
 use silt_core::{Error, Result};
 use silt_host::rpc::Routes;
+use silt_host::watch;
 use silt_part::Vector;
-use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 

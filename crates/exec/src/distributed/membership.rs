@@ -10,8 +10,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use silt_core::catalog::{Catalog, MemberState, Role, Roster};
+use silt_host::watch;
 use silt_log::CacheReport;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Distribution;

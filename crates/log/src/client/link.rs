@@ -47,7 +47,7 @@ pub(super) struct LeaderLink {
     pub settings: LogSettings,
     /// The leader of the highest term heard of.
     pub leader: watch::Sender<Option<Leader>>,
-    pub catalog: tokio::sync::watch::Sender<Arc<Catalog>>,
+    pub catalog: watch::Sender<Arc<Catalog>>,
     pub connected: Instant,
     pub addresses: Mutex<Vec<String>>,
     pub routing: Mutex<Routing>,
@@ -64,7 +64,7 @@ impl LeaderLink {
             host,
             settings,
             leader: watch::Sender::new(leader),
-            catalog: tokio::sync::watch::Sender::new(known.catalog.clone()),
+            catalog: watch::Sender::new(known.catalog.clone()),
             connected: Instant::now(),
             known: Mutex::new(known),
             seen: Mutex::new(SeenEntry::START),

@@ -162,7 +162,7 @@ impl LogClient {
 
     /// The latest catalog that this node has heard of, within milliseconds of each edit. In a cluster of
     /// hundreds of nodes, it is about a tenth of a second.
-    pub fn watch(&self) -> tokio::sync::watch::Receiver<Arc<Catalog>> {
+    pub fn watch(&self) -> silt_host::watch::Receiver<Arc<Catalog>> {
         self.link().catalog.subscribe()
     }
 

@@ -11,9 +11,9 @@ use silt_core::access::{Access, Login, RoleId, SqlRole, denied};
 use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_host::watch;
 use silt_log::CommitDelay;
 use silt_txn::Transaction;
-use tokio::sync::watch;
 
 use super::Session;
 use super::login::AcceptedLogin;

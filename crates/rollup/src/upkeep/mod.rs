@@ -19,7 +19,8 @@ use silt_core::catalog::Member;
 use silt_core::{Error, ErrorKind, Lsn, Result};
 use silt_exec::distributed::CallPatience;
 use silt_host::ByteBudget;
-use tokio::sync::{Notify, watch};
+use silt_host::watch;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use self::copying::OpenCopies;

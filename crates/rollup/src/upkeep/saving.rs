@@ -132,7 +132,8 @@ impl Upkeep {
 
     async fn until_kept(&self, at: Lsn) -> Result<Checkpoint> {
         let mut catalogs = self.context.reader.watch_catalog();
-        let catalog = catalogs.wait_for(|catalog| catalog.open_checkpoint != Some(at)).await.map_err(Error::retry)?;
+        catalogs.wait_for(|catalog| catalog.open_checkpoint != Some(at)).await.ok();
+        let catalog = catalogs.borrow();
         let kept = catalog.history.checkpoints.get(&at).ok_or_else(|| Error::retry("its checkpoint was abandoned"))?;
         Ok(kept.checkpoint.clone())
     }

@@ -58,10 +58,10 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId, TabletId};
 use silt_delta::DeltaClient;
 use silt_host::memory::ElasticCache;
-use silt_host::{Cores, Host, Random, Rpc};
+use silt_host::{Cores, Host, Random, Rpc, watch};
 use silt_log::{LogClient, Snapshot};
 use silt_store::{CacheSettings, ObjectCopies, Store};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 use self::cached_parts::CachedParts;
 pub use self::context::{BlockId, ReadContext, ReadCounters};

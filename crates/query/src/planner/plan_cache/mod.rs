@@ -44,17 +44,17 @@ const UNFIT_FOR: Duration = Duration::from_secs(60);
 /// Which plans are evicted decides which task runs a query, and a simulation must replay that. The caches are too small for
 /// colliding keys to cost much.
 type FixedHasher = BuildHasherDefault<DefaultHasher>;
-type Cache<K, V> = quick_cache::sync::Cache<K, V, UnitWeighter, FixedHasher>;
+type RepeatableCache<K, V> = quick_cache::sync::Cache<K, V, UnitWeighter, FixedHasher>;
 
-fn cache_of<K: Eq + Hash, V: Clone>(entries: usize) -> Cache<K, V> {
-    Cache::with(entries, entries as u64, UnitWeighter, FixedHasher::new(), Default::default())
+fn cache_of<K: Eq + Hash, V: Clone>(entries: usize) -> RepeatableCache<K, V> {
+    RepeatableCache::with(entries, entries as u64, UnitWeighter, FixedHasher::new(), Default::default())
 }
 
 /// A node's generic plans. They hold no snapshot and no rows.
 pub(crate) struct PlanCache {
-    plans: Cache<Arc<ShapeKey>, CachedPlan>,
-    plans_of_texts: Cache<QueryText, Arc<GenericPlan>>,
-    seen: Cache<u64, ()>,
+    plans: RepeatableCache<Arc<ShapeKey>, CachedPlan>,
+    plans_of_texts: RepeatableCache<QueryText, Arc<GenericPlan>>,
+    seen: RepeatableCache<u64, ()>,
 }
 
 #[derive(Clone)]
