@@ -41,6 +41,11 @@ cores that other work shared. The second also has the changes to [sums](block-to
 Its 2,586 queries waited for the store once. The cost is one more copy of the files on disk, and reading every new file whole. Copying
 begins only with the first dashboards. In another run, with eight small files copied at once where there are now 32, it was complete 26 s later.
 
+At full size on a quiet machine, with all nodes on one disk, the medians of those two tiles were 21 and 23 ms. But acknowledgments took 259 ms
+at p99, and in a second run all writes stalled for 7 s. The copies are a suspect, which was not confirmed. Four nodes could each write 256 MiB a second,
+with a sync for every 4 MiB, and removed large files at once. They now write at most 96 MiB a second, only start the write-back, and shrink
+one file at a time in steps. **The effect of that was not measured.**
+
 ## The side of a join
 
 `by_tier` joins a day of orders to a million players. The planner took a filter to leave a quarter of its rows, so with under four

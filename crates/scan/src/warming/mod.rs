@@ -50,7 +50,7 @@ silt_core::settings! {
         /// How fast a node sends its cache to nodes that are loading. Keep it well below what its network can carry.
         pub max_lent_bytes_per_second: u64 = 40 * MIB,
         /// How fast a node copies whole files from the object store to its disk, for look-ups and small tables.
-        pub max_copied_bytes_per_second: u64 = 256 * MIB,
+        pub max_copied_bytes_per_second: u64 = 96 * MIB,
         /// While the cluster has queries, a node fetches the new rows and tombstones of its share this often, even if it
         /// has no queries itself. It follows small tables, and looks for missing blocks of files, a fifth as often.
         pub top_up_interval: Duration = Duration::from_secs(2),

@@ -16,6 +16,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -29,6 +30,8 @@ use super::threads::DiskThreads;
 
 /// There are as many threads again for writes, so a read never queues behind one.
 const READ_THREADS: usize = 4;
+const REMOVAL_STEP_BYTES: u64 = 16 << 20;
+const REMOVAL_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct ObjectCopies {
     folder: PathBuf,
@@ -36,6 +39,8 @@ pub struct ObjectCopies {
     copies: Mutex<BTreeMap<ObjectName, Arc<CopyFile>>>,
     next_serial: AtomicU64,
     threads: Arc<DiskThreads>,
+    /// One thread, so that files are removed one at a time.
+    remover: Arc<DiskThreads>,
     reads: Arc<Semaphore>,
     writes: Arc<Semaphore>,
 }
@@ -44,7 +49,7 @@ pub struct ObjectCopies {
 struct CopyFile {
     path: PathBuf,
     size_bytes: u64,
-    threads: Arc<DiskThreads>,
+    remover: Arc<DiskThreads>,
 }
 
 impl ObjectCopies {
@@ -59,6 +64,7 @@ impl ObjectCopies {
             copies: Mutex::default(),
             next_serial: AtomicU64::new(0),
             threads: Arc::new(DiskThreads::new(2 * READ_THREADS)?),
+            remover: Arc::new(DiskThreads::new(1)?),
             reads: Arc::new(Semaphore::new(READ_THREADS)),
             writes: Arc::new(Semaphore::new(READ_THREADS)),
         })
@@ -95,7 +101,7 @@ impl ObjectCopies {
         pieces: impl Stream<Item = Result<Bytes>>,
     ) -> Result<()> {
         let path = self.folder.join(self.next_serial.fetch_add(1, Ordering::Relaxed).to_string());
-        let copy = Arc::new(CopyFile { path, size_bytes, threads: self.threads.clone() });
+        let copy = Arc::new(CopyFile { path, size_bytes, remover: self.remover.clone() });
         let append = |offset: u64, piece: Bytes| {
             let copy = copy.clone();
             self.call_disk(&self.writes, move || copy.write_at(offset, &piece).map(|()| offset + piece.len() as u64))
@@ -150,25 +156,38 @@ impl ObjectCopies {
 
 impl CopyFile {
     /// A copy need not survive a crash. But the log may share the disk, and its syncs would stall if the kernel wrote out
-    /// gigabytes at once. So each piece of a large object is synced.
+    /// gigabytes at once. So each piece is sent on its way at once.
     fn write_at(&self, offset: u64, piece: &[u8]) -> std::io::Result<()> {
         let file = File::options().write(true).create(offset == 0).truncate(false).open(&self.path)?;
         file.spill_at(offset, piece)?;
-        if (piece.len() as u64) < self.size_bytes { file.sync() } else { Ok(()) }
+        file.start_write_back();
+        Ok(())
     }
 }
 
 impl Drop for CopyFile {
     fn drop(&mut self) {
         let path = std::mem::take(&mut self.path);
-        self.threads.spawn_blocking(move || fs::remove_file(path).ok());
+        self.remover.spawn_blocking(move || {
+            shrink_slowly(&path).ok();
+            fs::remove_file(path).ok()
+        });
     }
+}
+
+/// A file system may discard freed blocks as it commits, and a log on the same disk would wait for all of them.
+fn shrink_slowly(path: &Path) -> std::io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    while let Some(rest_bytes) = file.size_bytes()?.checked_sub(REMOVAL_STEP_BYTES) {
+        file.set_len(rest_bytes)?;
+        std::thread::sleep(REMOVAL_PAUSE);
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
-    use std::time::Duration;
 
     use futures::stream;
 
