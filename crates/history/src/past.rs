@@ -126,8 +126,11 @@ pub fn visible_part(role: RoleId, then: &Catalog, table: &Arc<Table>, now: &Cata
     if owner.is_some_and(|owner| now.access.has_rights_of(role, owner)) {
         return Ok(table.clone());
     }
-    // Many tools replace a table by dropping it and making another. That one then speaks for it.
-    let may_read_successor = has_lost_nothing && now.access.check_named(role, name, Privileges::SELECT).is_ok();
+    // Many tools replace a table by dropping it and making another. That one then speaks for it, unless a stranger made it.
+    let successor_owner = now.access.relation(name).owner;
+    let is_rightful = now.access.has_rights_of(successor_owner, then.access.relation(name).owner);
+    let may_read_successor =
+        is_rightful && has_lost_nothing && now.access.check_named(role, name, Privileges::SELECT).is_ok();
     let Some(heir) = present.or(now.table_named(name).filter(|_| may_read_successor)) else {
         return Err(denied(format!(
             "permission denied for relation {name}: it has been dropped, and only its owner may read it"

@@ -218,3 +218,27 @@ async fn the_past_shows_a_role_nothing_that_it_may_not_read_now() {
     rows(&admin, "SET silt.as_of = 'noon'").await;
     assert_eq!(rows(&admin, "SELECT * FROM open").await, ["1|secret"]);
 }
+
+#[tokio::test]
+async fn a_table_of_the_same_name_opens_a_dropped_ones_past_only_if_its_owner_made_it() {
+    let cluster = Cluster::start().await;
+    let (admin, ann) = (cluster.client(0).await, cluster.client(1).await);
+    for sql in [
+        "CREATE USER ann; GRANT CREATE ON SCHEMA public TO ann",
+        "CREATE TABLE pay (k INT PRIMARY KEY, secret TEXT); INSERT INTO pay VALUES (1, 'secret')",
+        "CREATE TABLE rebuilt (k INT PRIMARY KEY); INSERT INTO rebuilt VALUES (2)",
+        "GRANT SELECT ON pay, rebuilt TO ann",
+        "CREATE SNAPSHOT noon",
+        "DROP TABLE pay, rebuilt",
+        "CREATE TABLE rebuilt (k INT PRIMARY KEY); GRANT SELECT ON rebuilt TO ann",
+    ] {
+        rows(&admin, sql).await;
+    }
+    rows(&ann, "SET ROLE ann").await;
+    rows(&ann, "CREATE TABLE pay (k INT PRIMARY KEY, secret TEXT)").await;
+    assert_eq!(error_code(&ann, "CREATE TABLE loot CLONE pay AS OF 'noon'").await, "42501");
+    assert!(ann.simple_query("RESTORE TABLE pay AS OF 'noon'").await.is_err());
+    rows(&ann, "SET silt.as_of = 'noon'").await;
+    assert_eq!(error_code(&ann, "SELECT * FROM pay").await, "42501");
+    assert_eq!(rows(&ann, "SELECT * FROM rebuilt").await, ["2"]);
+}
