@@ -31,6 +31,7 @@ from time import monotonic as now
 
 import cuts  # noqa: F401 (It puts tests/bugs on the path.)
 import network
+from cuts import tills
 from cuts.clients import Workload
 from cuts.nemesis import Nemesis
 from cuts.recovery import check_at_rest, eventually, recover, sabotage
@@ -52,6 +53,8 @@ CHOICES = [
     ["delta.chunk_memory_bytes=4MiB", "delta.staged_memory_bytes=1MiB", "delta.index_cache_bytes=1MiB", "delta.dead_set_bytes=64KiB"],
     ["cache.memory_bytes=24MiB", "cache.disk_bytes=64MiB"],
 ]
+# Long enough for an UNDROP to outlast a round of faults, and short enough for the ending to see all of it expire.
+HISTORY = "history.retention=100s"
 ALWAYS = ["fold.sweep_interval=10s", "load.task_input_bytes=100kB"]
 
 
@@ -66,6 +69,7 @@ def isolate():
 def run(options):
     rng = random.Random(options.seed)
     settings = [setting for choice in CHOICES if rng.random() < 0.5 and not options.defaults for setting in choice]
+    settings += [HISTORY] * options.history
     most_queries, shape = rng.choice([6, 8, 12]), {name: rng.random() < 0.5 for name in ["calm_store", "in_memory", "skewed"]}
     shape |= {"deltas": rng.choice([2, 3, 3, 4]), "queries": rng.randint(5, min(8, most_queries))}
     if options.faults:
@@ -89,7 +93,7 @@ def run(options):
         nemesis.round(["upgrade"], 1, 1)
         workload.upgraded = now()
         eventually(cluster, "P10", lambda: not ask(ips[0], "SELECT count(*) FROM own.wide"))
-    workload.start_newer_clients()
+    workload.start_newer_clients(options.history)
     time.sleep(0 if options.upgrade_from else 8)
 
     names = options.faults or [name for name in Nemesis.USUAL if {"clock": cluster.skewed, "full_disk": cluster.in_memory}.get(name, True)]
@@ -115,7 +119,7 @@ def run(options):
         for violation in itertools.islice(workload.check(cluster.of("query")[0].ip, nemesis.troubles), 1000):
             cluster.violate(*violation)
         if is_well:
-            check_at_rest(cluster, nemesis)
+            check_at_rest(cluster, nemesis, options.history)
     except Failed as failure:
         cluster.violate("P58", f"the last reads failed with {failure}")
     cluster.watch()
@@ -140,6 +144,7 @@ def run(options):
     print(f"faults: {sum(nemesis.dealt.values())} {dict(nemesis.dealt)}")
     print(f"names seen in the store: {len(cluster.versions)}; the most memory: {max((node.peak_mib, node.name) for node in cluster.nodes)}")
     print("acknowledged:", dict(Counter(op.kind for op in workload.ops if op.outcome == "ok")))
+    print("of the tills:", tills.describe(workload.ops))
     print(f"own operations: {len(workload.ops)}, the slowest {max(op.end - op.start for op in workload.ops):.0f} s; writes: {dict(writes)}")
     print(f"seed {options.seed}: tests/audit {verdict}; own checks {dict(Counter(promise for promise, _ in cluster.violations)) or 'passed'}; see {cluster.dir}")
     return verdict == "FAILED" or bool(cluster.violations)
@@ -155,6 +160,7 @@ def main():
     parser.add_argument("--pause", type=float, default=0.1, help="seconds that the recorder's clients add between operations")
     parser.add_argument("--set", nargs="+", default=[], metavar="NAME=VALUE", help="further settings for every node")
     parser.add_argument("--defaults", action="store_true", help="the seed chooses no settings")
+    parser.add_argument("--history", action="store_true", help="keep history, so that rollups are saved, and drops and truncations are undone")
     parser.add_argument("--no-recorder", action="store_true", help="run only the clients of this file")
     parser.add_argument("--floods", type=int, default=0, help="how many clients write as much as they can")
     parser.add_argument("--keepers", type=int, default=0, help="how many clients keep snapshots open, which holds back garbage collection")

@@ -13,7 +13,7 @@ from types import SimpleNamespace as Op
 import history
 from network import PATIENCE_S, Failed, Session, ask
 
-from . import books, folders, migrations, numerics, rivals, rules
+from . import books, folders, migrations, numerics, pots, rivals, rules, tills
 
 WIDE_ROWS, LOAD_ROWS, FLOOD_ROWS, FLOOD_PARTS = 60_000, 30_000, 50_000, 12
 TABLES = f"""
@@ -33,7 +33,7 @@ TABLES = f"""
     CREATE USER guest; GRANT USAGE ON SCHEMA own TO guest"""
 UNKNOWN = {"40003", "broken", "hung"}
 RETRYABLE = {"40001", "40003", "53000", "57P01", "broken"}
-ASKED_FOR = {("57014", "raced"), ("42501", "trespass"), ("53200", "stream"), ("53200", "sort")} | migrations.ASKED_FOR | rules.ASKED_FOR | folders.ASKED_FOR
+ASKED_FOR = {("57014", "raced"), ("42501", "trespass"), ("53200", "stream"), ("53200", "sort")} | migrations.ASKED_FOR | rules.ASKED_FOR | folders.ASKED_FOR | tills.ASKED_FOR
 
 
 class Client:
@@ -121,24 +121,30 @@ class Workload:
             self.threads.append(threading.Thread(target=self.act, args=(len(self.threads), *actor), daemon=True))
             self.threads[-1].start()
 
-    def start_newer_clients(self):
+    def start_newer_clients(self, keeps_history):
         """Those that need data version 16."""
         ask(self.ips[0], f"{numerics.TABLES}; {rules.TABLES}")
+        ask(self.ips[0], pots.TABLES)
         folders.save(self.cluster.s3)
-        self.start((actor, self.ips, user, pause_s) for actor, user, pause_s in numerics.ACTORS + rules.ACTORS + folders.ACTORS)
+        self.keeps_history = keeps_history
+        self.start((actor, self.ips, user, pause_s) for actor, user, pause_s in numerics.ACTORS + rules.ACTORS + folders.ACTORS + pots.ACTORS + tills.ACTORS)
 
     def act(self, name, actor, ips, user, pause_s):
         client = Client(self, name, ips, user)
         while not self.over.wait(pause_s * 2 * client.rng.random()):
-            try:
-                client.connect()
-            except Failed as failure:
-                if failure.code not in RETRYABLE:
-                    self.cluster.violate("P47", f"a login failed with {failure}")
-                time.sleep(0.2)
-                continue
-            actor(client)
+            if self.log_in(client):
+                actor(client)
         client.session and client.session.close()
+
+    def log_in(self, client):
+        try:
+            client.connect()
+        except Failed as failure:
+            if failure.code not in RETRYABLE:
+                self.cluster.violate("P47", f"a login failed with {failure}")
+            time.sleep(0.2)
+            return False
+        return True
 
     def stop(self):
         self.over.set()
@@ -385,7 +391,7 @@ class Workload:
             yield from migrations.check(ops, session)
             yield from rivals.check(ops, session)
             yield from books.check(ops, self.upgraded)
-            for module in (numerics, rules, folders):
+            for module in (numerics, rules, folders, pots, tills):
                 yield from module.check(ops, session)
             if self.upgraded:
                 yield from numerics.check_older_table(session)

@@ -75,7 +75,7 @@ def contents(ip):
         return {table: [live, *session.run(sql.format(table))[0]] for table, live in tables}
 
 
-def check_at_rest(cluster, nemesis):
+def check_at_rest(cluster, nemesis, keeps_history):
     ip = cluster.of("query")[0].ip
 
     def nodes_that_have_not_left():
@@ -101,6 +101,8 @@ def check_at_rest(cluster, nemesis):
         eventually(cluster, promise, problem)
     if astray := [name for name in cluster.objects("audit") if name.startswith("mistyped")]:
         cluster.violate("P65", f"a node wrote to a store that is not its cluster's: {astray[:3]}")
+    for [name] in ask(ip, "SELECT name FROM silt.snapshots WHERE name IS NOT NULL"):
+        ask(ip, f"DROP SNAPSHOT {name}")
     before = contents(ip)
     if wrong := {table: row for table, row in before.items() if row[0] != row[1]}:
         cluster.violate("P44", f"live_rows is not the count: {wrong}")
@@ -128,7 +130,15 @@ def check_at_rest(cluster, nemesis):
     def objects_that_outlive_every_table():
         return len(left := cluster.objects()) > 4 and f"{len(left)}, such as {list(left)[:8]}"
 
+    def objects_besides_the_manifests_of_history():
+        kept = {f"{int(lsn):016}" for [lsn] in ask(ip, "SELECT lsn FROM silt.snapshots ORDER BY lsn DESC OFFSET 1")}
+        left = [name for name in cluster.objects() if not (name.endswith(".manifest") and name.split("/")[-2] in kept)]
+        return len(left) > 4 and f"{len(left)}, such as {left[:8]}"
+
     ask(ip, f"DROP TABLE {', '.join(before)} CASCADE")
+    if keeps_history:
+        # The tables' expiry brings one more checkpoint, and only then does the one before it begin to age.
+        eventually(cluster, "P59", objects_besides_the_manifests_of_history)
     eventually(cluster, "P59", objects_that_outlive_every_table)
 
 
@@ -156,6 +166,9 @@ def sabotage(cluster, workload):
     ask(ip, "ALTER VIEW own.shown RESET (security_barrier)")  # P92
     for op in [op for op in workload.ops if op.kind == "unpack" and op.end and not op.code][:1]:
         ask(ip, f"UPDATE own.{op.table} SET x = x * 1.0 WHERE k = 2000.5")  # P93
+    ask(ip, "UPDATE own.pots SET v = v + 1 WHERE k = 9")  # P98
+    for table in {op.table for op in workload.ops if op.kind == "till" and op.how == "fold"}:
+        ask(ip, f"UPDATE own.{table} SET v = v + 1 WHERE k < 300; DELETE FROM own.{table} WHERE k < 10")  # P97, P101 and P102
     cluster.s3.put_object(Bucket="silt", Key="stray.parquet", Body=b"")  # P59
     cluster.of("query")[-1].signal(signal.SIGKILL)  # P66
     time.sleep(5)
