@@ -20,6 +20,8 @@ from harness import SILT, until
 
 PATIENCE_S = 180
 MEMORY_MIB = 1024
+# A run that tests an upgrade points `SILT` at an older build for a while, and that has none of these settings.
+LATEST, NEWER_SETTINGS = SILT, ("history.", "engine.auto_rollup_")
 
 
 def sh(*line, **options):
@@ -180,7 +182,8 @@ class Node:
             line = ["node", "--role", self.role, "--name", self.name, "--data-dir", self.dir / "data", "--insecure"]
             line += ["--join", ",".join(f"{node.ip}:5500" for node in cluster.of("log")), "--store", self.store]
             line += ["--listen", "0.0.0.0:5500", "--advertise", self.ip, "--memory", f"{MEMORY_MIB}MiB"]
-            line += ["--allow-location", "s3://audit", *(f"--set={setting}" for setting in cluster.settings)]
+            settings = [setting for setting in cluster.settings if SILT == LATEST or not setting.startswith(NEWER_SETTINGS)]
+            line += ["--allow-location", "s3://audit", *(f"--set={setting}" for setting in settings)]
             if cluster.skewed:
                 environment |= {"FAKETIME_TIMESTAMP_FILE": str(self.clock), "FAKETIME_CACHE_DURATION": "1", "DONT_FAKE_MONOTONIC": "1"}
                 line = ["env", "LD_PRELOAD=" + glob.glob("/usr/lib/*/faketime/libfaketime.so.1")[0], SILT, *line]
