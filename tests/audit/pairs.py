@@ -4,12 +4,15 @@
 """
 
 import contextlib
+import itertools
 import shutil
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+
+import psycopg
 
 import cuts  # noqa: F401 (It puts tests/bugs on the path.)
 from harness import SILT, Cluster, happens, outcome, until, verdict_of
@@ -214,12 +217,62 @@ def a_mirror_keeps_its_rollup_and_its_past_through_new_copies():
                 expect(reader, "SELECT sum(v) FROM m", [(6,)])
 
 
+def a_mirrors_rollup_is_at_one_commit_while_zones_fail():
+    sql = "SELECT sum(n), sum(v), sum(moves) - 2 * (SELECT n FROM clock), (SELECT n FROM clock) FROM m"
+    with Origin() as origin, Cluster(HURRIED, "--zones", 3, "--query-nodes", 3) as cluster:
+        owner, db, over, reads = origin.owner(), cluster.connect(), threading.Event(), []
+        owner.execute("CREATE TABLE t (k INT PRIMARY KEY, g INT, v INT, moves INT); CREATE TABLE clock (k INT PRIMARY KEY, n INT)")
+        owner.execute("INSERT INTO t SELECT k, k % 7, 0, 0 FROM generate_series(0, 99999) k; INSERT INTO clock VALUES (1, 0)")
+        db.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR ALL TABLES")
+        db.execute("CREATE MATERIALIZED VIEW m AS SELECT g, count(*) AS n, sum(v) AS v, sum(moves) AS moves FROM t GROUP BY g")
+        expect_mirror(db, owner, "t", "clock")
+
+        def write(writer):
+            move = "UPDATE t SET v = v + {}, g = (g + 1) % 9, moves = moves + 1 WHERE k = {};"
+            for n in itertools.takewhile(lambda _: not over.wait(0.002), itertools.count()):
+                writer.execute(move.format(n % 99, n % 3) + move.format(-(n % 99), n * 7919 % 100_000) + "UPDATE clock SET n = n + 1")
+
+        def read():
+            for i in itertools.takewhile(lambda _: not over.is_set(), itertools.cycle(range(3))):
+                with contextlib.suppress(psycopg.OperationalError), cluster.connect(i) as reader:
+                    reads.extend(outcome(reader, sql) for _ in range(20))
+
+        threads = [threading.Thread(target=write, args=(origin.owner(),), daemon=True), threading.Thread(target=read, daemon=True)]
+        for thread in threads:
+            thread.start()
+        for turn, zone in enumerate(sorted({node["zone"] for node in cluster.nodes()}) * 3):
+            if turn % 2:
+                until(lambda: outcome(cluster.connect(), "ALTER SOURCE s RECOPY TABLE t") == "ALTER SOURCE", what="a new copy")
+            time.sleep(turn / 4)
+            cluster.kill(*(node for node in cluster.nodes() if node["zone"] == zone))
+            time.sleep(5)
+            cluster.up()
+            until(lambda: all(node["state"] == "up" for node in cluster.nodes()), what="the zone")
+            time.sleep(3)
+        assert all(thread.is_alive() for thread in threads)
+        over.set()
+        for thread in threads:
+            thread.join()
+        answers = [rows[0] for rows in reads if isinstance(rows, list)]
+        codes, clock = {code for code in reads if isinstance(code, str)}, [row[3] for row in answers]
+        assert codes <= {"40001", "53000", "57P01", "broken connection"}, f"reads failed with {codes}"
+        assert not (wrong := [row for row in answers if row[:3] != (100_000, 0, 0)]), f"no commit had {wrong[:3]}"
+        assert clock == sorted(clock), "a read went back in time"
+        expect_mirror(db := cluster.connect(), owner, "t", "clock")
+        zones = "SELECT count(DISTINCT n.zone) FROM silt.tablets t JOIN silt.nodes n ON n.name = t.node GROUP BY table_name, tablet"
+        assert set(outcome(db, zones)) == {(2,)}, "a tablet's replicas share a zone"
+        uses = sum(outcome(cluster.connect(i), "SELECT uses FROM silt.rollups")[0][0] for i in range(3))
+        print(f"{len(answers)} answers at {len(set(clock))} commits; {uses} uses of the rollup since the last restarts")
+        assert len(set(clock)) > 20 and uses
+
+
 TRIALS = [
     a_backup_under_writes_has_whole_transactions,
     a_cache_from_another_past_is_not_believed,
     a_clone_outlives_its_table_and_the_collector,
     an_automatic_rollup_keeps_to_rights_and_columns,
     a_mirror_keeps_its_rollup_and_its_past_through_new_copies,
+    a_mirrors_rollup_is_at_one_commit_while_zones_fail,
 ]
 
 if __name__ == "__main__":
