@@ -2,6 +2,39 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The fourteenth round
+
+This round audited rollups, batches by key, cached plans, the lasting cache, history and PostgreSQL sources. Its auditor wrote none of them. It had six cores of a machine whose load was 10 to 250.
+The *first* build is `ab2537f8`, and the *second* `40909d9d`. Each seed was run once. It added P97 to P114, [`pairs.py`](../tests/audit/pairs.py), [`random_batches.py`](../tests/audit/random_batches.py),
+and the clients of [`tills.py`](../tests/audit/cuts/tills.py) and [`pots.py`](../tests/audit/cuts/pots.py), which were in every run of `netfaults.py` but the first.
+
+| build | seed | faults | how many | operations | tills' reads of declared / automatic rollups | result |
+|---|---|---|---|---|---|---|
+| first | 9101 | Usual. | 23 | 78,732 | | passed |
+| first | 9111 | `silt chaos`, for 90 s. | 28 | 18,228 | | passed |
+| first | 9112 | The same. | 30 | 19,531 | | passed |
+| first | 9102 | Usual, with `--history` and no recorder. | 17 | 24,605 | 125 / 0 | Failed P59, by one manifest. The rest passed. |
+| second | 9103 | Usual, with `--history`. | 17 | 69,918 | 196 / 0 | The same. |
+| second | 9104 | Cuts and kills, and then `--sabotage`. | | | 167 / 86 | The new checks noticed the harm. |
+| second | 9105 | Usual, with `--history` and no recorder. | 17 | 57,465 | 540 / 346 | passed |
+| second | 9106 | Begun on `01983417`, for want of an older build. | | | | No verdict: data version 16 was still open, and the log nodes refused its earlier layout. |
+
+**In no run was an acknowledged write lost or an answer wrong,** but by that sabotage. On the second build the six trials of `pairs.py` held, and 2,400 random pipelines of 52,098 statements had PostgreSQL's results.
+Some 300 statements were also tried once, most on the first build: rollups beside DDL, restores and five time zones, cached plans across roles and paths, and rights in the past.
+
+It found [A-202](bugs/a-202-a-strangers-table-opens-the-past.md), which let a role past its rights, and A-203, by which a sum of a nullable column never got an automatic rollup.
+`--upgrade-from` had also stopped working, since every node was given a setting that older builds lack. The older build now starts, but no whole run from `0ea95f3a` has been made since.
+
+What failed in the audit itself:
+
+- **The ending was wrong for history.** It gave every object 150 s to go, with a retention of 100 s. The dropped tables' expiry brings a new checkpoint, and only then does the one before it begin to age.
+  With `--history`, everything but the manifests that `silt.snapshots` lists must now go in 150 s, and those in 150 s more. Without it the check is as it was.
+- **No automatic rollup was read** in 9102 and 9103, which only the count of `uses` showed. That led to A-203. That till's column is now `NOT NULL`, and it reads twelve times for each write.
+- **The first random pipelines differed from PostgreSQL in four tables of 30,** each by an error. Three set a key that does not fit in an `UPDATE` of no row, which Silt refuses and PostgreSQL accepted.
+  One had two bad values, and each reported a different one. The generator no longer makes either.
+
+**Not audited:** MySQL, folds in steps, restores in place, erasure, sealed passwords, backups under faults, and zones under cuts. Nor did this round run the probes, the simulation or the differential tests.
+
 ## The thirteenth round
 
 This round audited data version 16: plain `NUMERIC`, checks, the new rules of writes, the file reader and the rewritten fence. Its auditor wrote none of them. It had five cores of a machine whose load was 30 to 200.
