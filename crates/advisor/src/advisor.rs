@@ -300,7 +300,10 @@ impl Advisor {
             let mut rollup = encoded(table.id(), &shape, 0, self.lease(self.shortest_lease()))?;
             let definition = Arc::new(definition_of(&rollup, catalog, &self.functions, &self.properties)?);
             let is_known = catalog.auto_rollups.by_id.values().any(|it| it.means_the_same_as(&rollup));
-            if is_known || *definition.shape() != shape {
+            // A definition adds the counts that its sums need. All else must have survived the encoding.
+            let mut decoded = definition.shape().clone();
+            decoded.counts.truncate(shape.counts.len());
+            if is_known || decoded != shape {
                 return Ok(Vec::new());
             }
             let buckets = wanted.time.as_ref().and_then(|(column, _)| table.most_values(&column.name, micros as u64));

@@ -97,3 +97,15 @@ async fn a_condition_whose_value_never_changes_need_not_be_a_key() {
         assert_eq!(rows(&client, &sql(rider)).await, scanned(rider).await);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sum_of_a_nullable_column_gets_a_rollup() {
+    let (_cluster, client) = with_table("").await;
+    let sql = "SELECT kind, sum(city) FROM trips GROUP BY 1 ORDER BY 1";
+    let scanned = rows(&client, &format!("SET silt.reuse_aggregates = off; {sql}; RESET ALL")).await;
+    eventually("a rollup to be used", async || {
+        assert_eq!(rows(&client, sql).await, scanned);
+        (rows(&client, LISTED).await == ["auto_0|trips|ready|t"]).then_some(())
+    })
+    .await;
+}
