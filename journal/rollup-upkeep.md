@@ -78,8 +78,6 @@ Either way each step then waits for the store, so **a rollup's columns should fi
 
 - A retired chunk's `job` was to tell a swap from a compaction, but retiring clears it. The chunk now has a flag.
 - A slice with a count below one only made its reader scan, which would hide a bug and leave the other slices in use. Now it is logged as an error, and the node drops its copy.
-- Ten seconds' patience suited thousands of viewers, but not five dashboards a second. In one run of the headline the writes stalled for 7 s, and only the tiles that rollups answered waited with them.
-  The readers of Silt's own rollups now weigh their wait against all their scans. That run was not repeated.
 - One seed reported that a reader hung. Lost messages were blamed, and resending calls made it pass, but only by changing the order of events, so that was taken out.
   A trace showed that the reader had gone on succeeding after the faults. The check begins only once writes have resumed, and had under 15 s of its minute left. Two of the reader's old snapshots were refused in that time.
 

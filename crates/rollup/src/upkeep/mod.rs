@@ -21,7 +21,7 @@ use silt_exec::distributed::CallPatience;
 use silt_host::ByteBudget;
 use silt_host::watch;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use self::copying::OpenCopies;
 use self::demand::Demand;
@@ -35,8 +35,6 @@ use crate::versions::RollupVersions;
 
 /// How long a reader waits for a holder to reach its snapshot, before it scans. It is long, since the scans of all who wait may swamp the fleet.
 const READ_PATIENCE: Duration = Duration::from_secs(10);
-const MIN_READ_PATIENCE: Duration = Duration::from_millis(250);
-const SCAN_NANOS_PER_ROW: u64 = 3;
 const SLICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Without the cells at hand, each condition of a slice is taken to leave this fraction of them.
 const CONDITION_DIVISOR: u64 = 16;
@@ -211,32 +209,13 @@ impl Upkeep {
     /// This node's cells for a reader, or `None` if it holds none.
     async fn cells_at(&self, table: &TableAt) -> Result<Option<Arc<RollupCells>>> {
         let began = Instant::now();
-        let cells = tokio::select! {
-            biased;
-            cells = self.reach(table) => cells?,
-            _ = timeout(READ_PATIENCE, self.until_scan_is_quicker()) => return Err(Error::retry("the rollup is behind its table")),
-        };
+        let cells = timeout(READ_PATIENCE, self.reach(table)).await;
+        let cells = cells.map_err(|_| Error::retry("the rollup is behind its table"))??;
         if cells.is_some() {
             self.demand.lock().note_served_read(began);
             metrics::histogram!("silt_rollup_wait_seconds").record(began.elapsed());
         }
         Ok(cells)
-    }
-
-    /// Ends once this node's waiting readers could all have scanned the table. So a few soon do, and thousands go on waiting. Those of a
-    /// declared view wait in any case.
-    async fn until_scan_is_quicker(&self) {
-        let began = Instant::now();
-        let waiting = self.context.waiting_readers.clone();
-        sleep(MIN_READ_PATIENCE).await;
-        if !self.key.is_automatic() {
-            return std::future::pending().await;
-        }
-        let rows = self.context.stored_rows(self.recipe.definition.table);
-        let scan = Duration::from_nanos(rows * SCAN_NANOS_PER_ROW / self.context.sums_at_once as u64);
-        while began.elapsed() < scan * (Arc::strong_count(&waiting) - 1) as u32 {
-            sleep(MIN_READ_PATIENCE).await;
-        }
     }
 
     async fn reach(&self, table: &TableAt) -> Result<Option<Arc<RollupCells>>> {
