@@ -23,6 +23,7 @@ and the clients of [`tills.py`](../tests/audit/cuts/tills.py) and [`pots.py`](..
 Some 300 statements were also tried once, most on the first build: rollups beside DDL, restores and five time zones, cached plans across roles and paths, and rights in the past.
 
 It found [A-202](bugs/a-202-a-strangers-table-opens-the-past.md), which let a role past its rights, and A-203, by which a sum of a nullable column never got an automatic rollup.
+Both are fixed. The definition of such a sum gains a count, which the advisor had taken for a shape that did not survive its encoding.
 `--upgrade-from` had also stopped working, since every node was given a setting that older builds lack. The older build now starts, but no whole run from `0ea95f3a` has been made since.
 
 What failed in the audit itself:
