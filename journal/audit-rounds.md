@@ -18,8 +18,10 @@ and the clients of [`tills.py`](../tests/audit/cuts/tills.py) and [`pots.py`](..
 | second | 9104 | Cuts and kills, and then `--sabotage`. | | | 167 / 86 | The new checks noticed the harm. |
 | second | 9105 | Usual, with `--history` and no recorder. | 17 | 57,465 | 540 / 346 | passed |
 | second | 9106 | Begun on `01983417`, for want of an older build. | | | | No verdict: data version 16 was still open, and the log nodes refused its earlier layout. |
+| second | 9107 | Usual. | 11 | 66,158 | 233 / 159 | Both records passed. The ending stopped at a mistake of its own. |
+| second | 9113 | `silt chaos`, for 90 s. | 34 | 13,431 | | passed |
 
-**In no run was an acknowledged write lost or an answer wrong,** but by that sabotage. On the second build the six trials of `pairs.py` held, and 2,400 random pipelines of 52,098 statements had PostgreSQL's results.
+**In no run was an acknowledged write lost or an answer wrong,** but by that sabotage. On the second build the six trials of `pairs.py` held, and 3,600 random pipelines of 78,621 statements had PostgreSQL's results.
 Some 300 statements were also tried once, most on the first build: rollups beside DDL, restores and five time zones, cached plans across roles and paths, and rights in the past.
 
 It found [A-202](bugs/a-202-a-strangers-table-opens-the-past.md), which let a role past its rights, and A-203, by which a sum of a nullable column never got an automatic rollup.
@@ -30,6 +32,7 @@ What failed in the audit itself:
 
 - **The ending was wrong for history.** It gave every object 150 s to go, with a retention of 100 s. The dropped tables' expiry brings a new checkpoint, and only then does the one before it begin to age.
   With `--history`, everything but the manifests that `silt.snapshots` lists must now go in 150 s, and those in 150 s more. Without it the check is as it was.
+- **The ending did not quote a snapshot's name.** A clone that is interrupted leaves one called `copy …` until it expires, which fits the syntax error of 9107. The ending now requires that expiry, and drops it.
 - **No automatic rollup was read** in 9102 and 9103, which only the count of `uses` showed. That led to A-203. That till's column is now `NOT NULL`, and it reads twelve times for each write.
 - **The first random pipelines differed from PostgreSQL in four tables of 30,** each by an error. Three set a key that does not fit in an `UPDATE` of no row, which Silt refuses and PostgreSQL accepted.
   One had two bad values, and each reported a different one. The generator no longer makes either.

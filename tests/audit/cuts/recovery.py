@@ -101,8 +101,10 @@ def check_at_rest(cluster, nemesis, keeps_history):
         eventually(cluster, promise, problem)
     if astray := [name for name in cluster.objects("audit") if name.startswith("mistyped")]:
         cluster.violate("P65", f"a node wrote to a store that is not its cluster's: {astray[:3]}")
-    for [name] in ask(ip, "SELECT name FROM silt.snapshots WHERE name IS NOT NULL"):
-        ask(ip, f"DROP SNAPSHOT {name}")
+    for name, expiry in ask(ip, "SELECT name, expires_at FROM silt.snapshots WHERE name IS NOT NULL"):
+        if not expiry and not name.startswith(("till_", "pots_")):
+            cluster.violate("P59", f"no client asked for the snapshot {name}, and it never expires")
+        ask(ip, f'DROP SNAPSHOT IF EXISTS "{name}"')
     before = contents(ip)
     if wrong := {table: row for table, row in before.items() if row[0] != row[1]}:
         cluster.violate("P44", f"live_rows is not the count: {wrong}")
