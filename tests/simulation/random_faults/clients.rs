@@ -43,6 +43,8 @@ pub struct Workload {
     pub has_loads: bool,
     /// Whether each query node also uses the [`history`](super::history).
     pub has_history: bool,
+    /// Whether each node's first writer locks whole tables. The other always locks keys.
+    pub locks_tables: bool,
 }
 
 impl Workload {
@@ -210,9 +212,14 @@ impl Client {
         Ok(draft)
     }
 
-    /// After a conflict it locks what it read, as the transaction manager does, and tries once more.
+    /// After a conflict it locks the table or the keys, as the transaction manager does, and tries once more.
     async fn read_modify_write(&mut self, writer: usize) -> Result<()> {
         let mut lock: Option<LockId> = None;
+        let scope = if self.workload.locks_tables && writer == 0 {
+            silt_log::LockScope::Tables
+        } else {
+            silt_log::LockScope::Keys
+        };
         let name = self.table_name();
         loop {
             let (mut draft, snapshot) = (Draft::default(), self.snapshot().await?);
@@ -228,7 +235,7 @@ impl Client {
             if !matches!(self.commit(writer, draft).await?, Outcome::Conflict { .. }) || lock.is_some() {
                 return Ok(());
             }
-            lock = Some(self.node.log.lock(read_sets, silt_log::LockScope::Keys, Duration::from_millis(500)).await?.id);
+            lock = Some(self.node.log.lock(read_sets, scope, Duration::from_millis(500)).await?.id);
         }
     }
 

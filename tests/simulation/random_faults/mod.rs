@@ -78,7 +78,7 @@ fn total_of(seeds: Range<u64>, mix: ClientMix) -> BTreeMap<String, u64> {
 
 #[test]
 fn every_promise_is_kept() {
-    let total = total_of(seeds("0..200"), ClientMix::Plain);
+    let total = total_of(seeds("0..240"), ClientMix::Plain);
     // A seed in which nothing gets done proves nothing.
     if total["seeds"] >= 200 {
         let rare = ["resent", "conflict", "unknown", "refused", "over budget", "schema changed", "splits", "moves"];
@@ -185,7 +185,9 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
 
     let keys = *[6, 30, 80].choose(&mut random).unwrap();
     let rest = ms(&mut random, &[150, 400, 800]);
-    let workload = Workload { oracle: oracle.clone(), keys, rest, has_sql, has_rollups, has_loads, has_history };
+    let locks_tables = seed >= 200;
+    let workload =
+        Workload { oracle: oracle.clone(), keys, rest, has_sql, has_rollups, has_loads, has_history, locks_tables };
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
     let rests = random.random_bool(0.25) && is_history_brief;
