@@ -39,6 +39,7 @@ def restored(has_key=True):
 def a_restored_source_goes_on_from_its_checkpoint():
     with restored() as (origin, client):
         expect_mirror(client, origin.owner(), "t")
+        until(lambda: outcome(client, "SELECT state FROM silt.rollups") == [("ready",)])
         assert (total := outcome(client, "SELECT * FROM total")) == [(1131,)], f"the view has {total}"
         assert copied(client) == 2, "it was copied again"
 
