@@ -24,8 +24,12 @@ const VIEWS: [&str; 8] = [
     "SELECT zoned::date AS day, extract(hour FROM zoned) AS hour, count(*) AS n FROM facts GROUP BY 1, 2 HAVING count(*) > 2",
     "SELECT label, n FROM (SELECT word, count(*) AS n FROM facts WHERE word LIKE 'w%' GROUP BY word) g JOIN words USING (word)",
     "SELECT count(*) AS n FROM facts",
-    "SELECT word::char(4) AS padded, to_jsonb(flag) AS flag, count(*) AS n FROM facts GROUP BY 1, 2",
+    // Without the sum, a rollup of `v3` would answer this.
+    "SELECT word::char(4) AS padded, to_jsonb(flag) AS flag, count(*) AS n, sum(id) AS s FROM facts GROUP BY 1, 2",
 ];
+
+/// The views that another view's rollup can answer too.
+const PLAIN_COUNTS: [usize; 2] = [5, 6];
 
 /// A view has one for its counts and sums, and one for each column whose values it must count.
 const ROLLUPS: f64 = 13.0;
@@ -78,18 +82,18 @@ async fn scanned(client: &Client, sql: &str) -> Vec<String> {
     found
 }
 
-/// Compares a view with a scan for its query. Returns whether a rollup was used.
+/// Compares a view with a scan for its query. Returns whether the view's rollup was used.
 async fn compare(client: &Client, at: usize, after: &str) -> bool {
     let view = format!("v{at}");
-    // Another view may have a rollup that answers this one more cheaply.
-    let uses = async || rows_with_retry(client, "SELECT sum(uses) FROM silt.rollups").await[0].parse::<u64>().unwrap();
+    let names = if PLAIN_COUNTS.contains(&at) { "v%" } else { &view };
+    let sum = format!("SELECT sum(uses) FROM silt.rollups WHERE name LIKE '{names}'");
+    let uses = async || rows_with_retry(client, &sum).await[0].parse::<u64>().unwrap();
     let before = uses().await;
-    assert_eq!(
-        sorted(client, &format!("SELECT * FROM {view}")).await,
-        scanned(client, VIEWS[at]).await,
-        "{view} after {after}"
-    );
-    uses().await > before
+    let found = sorted(client, &format!("SELECT * FROM {view}")).await;
+    let between = uses().await;
+    assert_eq!(found, scanned(client, VIEWS[at]).await, "{view} after {after}");
+    assert_eq!(uses().await, between, "a rollup answered the scan for {view} after {after}");
+    between > before
 }
 
 async fn assert_all_used(client: &Client, after: &str) {
