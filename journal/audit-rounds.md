@@ -5,7 +5,7 @@ What each round ran and found, the latest first. Every auditor was a model. [The
 ## The fourteenth round
 
 This round audited rollups, batches by key, cached plans, the lasting cache, history and PostgreSQL sources. Its auditor wrote none of them. It had six cores of a machine whose load was 10 to 250.
-The *first* build is `ab2537f8`, and the *second* `40909d9d`. Each seed was run once. It added P97 to P114, [`pairs.py`](../tests/audit/pairs.py), [`random_batches.py`](../tests/audit/random_batches.py),
+The *first* build is `ab2537f8`, the *second* `40909d9d`, and the *third* `2d610954`. Each seed was run once. It added P97 to P114, [`pairs.py`](../tests/audit/pairs.py), [`random_batches.py`](../tests/audit/random_batches.py),
 and the clients of [`tills.py`](../tests/audit/cuts/tills.py) and [`pots.py`](../tests/audit/cuts/pots.py), which were in every run of `netfaults.py` but the first.
 
 | build | seed | faults | how many | operations | tills' reads of declared / automatic rollups | result |
@@ -20,6 +20,9 @@ and the clients of [`tills.py`](../tests/audit/cuts/tills.py) and [`pots.py`](..
 | second | 9106 | Begun on `01983417`, for want of an older build. | | | | No verdict: data version 16 was still open, and the log nodes refused its earlier layout. |
 | second | 9107 | Usual. | 11 | 66,158 | 233 / 159 | Both records passed. The ending stopped at a mistake of its own. |
 | second | 9113 | `silt chaos`, for 90 s. | 34 | 13,431 | | passed |
+| third | 9108 | Usual. | 15 | 73,848 | 155 / 123 | **[A-204](bugs/a-204-a-lost-temporary-table.md)**, one wrong error code. The rest passed. |
+| third | 9109 | Usual, with `--history` and no recorder. | 16 | 27,174 | 127 / 90 | passed |
+| third | 9114 | `silt chaos`, for 120 s. | 42 | 11,690 | | passed |
 
 **In no run was an acknowledged write lost or an answer wrong,** but by that sabotage. On the second build the six trials of `pairs.py` held, and 3,600 random pipelines of 78,621 statements had PostgreSQL's results.
 Some 300 statements were also tried once, most on the first build: rollups beside DDL, restores and five time zones, cached plans across roles and paths, and rights in the past.
@@ -37,7 +40,7 @@ What failed in the audit itself:
 - **The first random pipelines differed from PostgreSQL in four tables of 30,** each by an error. Three set a key that does not fit in an `UPDATE` of no row, which Silt refuses and PostgreSQL accepted.
   One had two bad values, and each reported a different one. The generator no longer makes either.
 
-**Not audited:** MySQL, folds in steps, restores in place, erasure, sealed passwords, backups under faults, and zones under cuts. Nor did this round run the probes, the simulation or the differential tests.
+**Not audited:** whatever came after `2d610954`, such as the fix of A-203; MySQL, folds in steps, restores in place, erasure, sealed passwords, backups under faults, and zones under cuts. Nor did this round run the probes, the simulation or the differential tests.
 
 ## The thirteenth round
 
