@@ -62,3 +62,6 @@ In three alternating runs on that machine, with the commits, in thousands of row
 | updates by key | 22, 22, 25 | 62, 39, 65 |
 | deletes by key | 27, 34, 34 | 12, 51, 69 |
 | one string of 2,000 inserts, ms | 28, 28, 31 | 34, 14, 20 |
+
+**A flaky test was right.** Under load it once counted a repeat of an `INSERT` with a subquery. Such runs were refused only if there were two or more, so a single one ran with
+the state of the statement before it. A snapshot that aged just before the last run made that case. Repeats are now told apart by type, and not by their number.

@@ -170,3 +170,20 @@ async fn the_repeats_of_a_statement_have_its_counts_and_errors_in_their_places()
         }
     }
 }
+
+#[tokio::test]
+async fn a_single_repeat_with_a_query_runs_as_a_statement_of_its_own() {
+    let cluster = Cluster::start().await;
+    let (client, mut wire) = (cluster.client(0).await, Wire::connect(cluster.port).await);
+    wire.ask("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT)").await;
+    for sql in ["INSERT INTO t VALUES ($1, (SELECT count(*) FROM t))", "INSERT INTO t SELECT $1::int, count(*) FROM t"]
+    {
+        wire.ask("TRUNCATE t").await;
+        wire.ask("BEGIN").await;
+        let runs = ["1", "2"].into_iter().flat_map(|id| [bind("", "", &[id]), execute("", 0)]);
+        wire.talk(&Vec::from_iter([parse("", sql)].into_iter().chain(runs).chain([sync()]))).await;
+        wire.ask("COMMIT").await;
+        assert_eq!(rows(&client, "TABLE t ORDER BY id").await, ["1|0", "2|1"], "{sql}");
+    }
+    assert_eq!(cluster.metric("query-1", "silt_txn_repeats_total").await, 0.0);
+}

@@ -218,7 +218,13 @@ pub(super) async fn insert(
     with: Option<&ast::With>,
     bindings: &Bindings,
 ) -> Result<Done> {
-    Ok(Done::counted("INSERT 0", insert_runs(workspace, insert, with, std::slice::from_ref(bindings)).await?))
+    Ok(Done::counted("INSERT 0", insert_runs(workspace, insert, with, InsertRuns::Statement(bindings)).await?))
+}
+
+pub(super) enum InsertRuns<'a> {
+    Statement(&'a Bindings),
+    /// They have not been begun as statements, so not even a single one may run a query.
+    Repeats(&'a [Bindings]),
 }
 
 fn not_together() -> Error {
@@ -230,13 +236,17 @@ pub(super) async fn insert_runs(
     workspace: &mut Workspace,
     insert: &Insert,
     with: Option<&ast::With>,
-    runs: &[Bindings],
+    runs: InsertRuns<'_>,
 ) -> Result<u64> {
+    let (runs, are_repeats) = match runs {
+        InsertRuns::Statement(bindings) => (std::slice::from_ref(bindings), false),
+        InsertRuns::Repeats(runs) => (runs, true),
+    };
     let bindings = &runs[0];
     let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
     let mut on_conflict = OnConflict::read(&target.table, insert, with, false)?;
     workspace.authorize(&target.table, privileges_for(insert)).await?;
-    if runs.len() > 1 && matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_)) {
+    if are_repeats && matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_)) {
         return Err(not_together());
     }
     if !matches!(on_conflict, OnConflict::Replace | OnConflict::SetAll) && !workspace.upcoming().is_empty() {
@@ -272,7 +282,7 @@ pub(super) async fn insert_runs(
                 let (mut values, computed) = cells.literals(rows, overriding)?;
                 match computed.len() {
                     0 => {}
-                    _ if runs.len() > 1 => return Err(not_together()),
+                    _ if are_repeats => return Err(not_together()),
                     _ => Box::pin(cells.compute(workspace, &target, &computed, &mut values)).await?,
                 }
                 for row in 0..rows.len() {
@@ -287,6 +297,7 @@ pub(super) async fn insert_runs(
                 }
             }
         }
+        InsertSource::Query(_) if are_repeats => return Err(not_together()),
         InsertSource::Query(query) => {
             let mut rows = workspace.query((**query).clone(), &bindings.storing()).await?;
             (writer, given, missing) = start(rows.columns().len())?;

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::Statement;
 use silt_txn::values::literal::Bindings;
 use silt_txn::workspace::Workspace;
 
+use super::insert::InsertRuns;
 use super::returning::Returning;
 use super::{by_key, insert};
 
@@ -17,10 +18,12 @@ use super::{by_key, insert};
 pub(super) async fn run(workspace: &mut Workspace, statement: &Statement, repeats: &[Bindings]) -> Vec<u64> {
     match statement {
         _ if Returning::is_in(statement) => Vec::new(),
-        Statement::Insert(insert) => match insert::insert_runs(workspace, insert, None, repeats).await {
-            Ok(rows) => vec![rows / repeats.len() as u64; repeats.len()],
-            Err(_) => Vec::new(),
-        },
+        Statement::Insert(insert) => {
+            match insert::insert_runs(workspace, insert, None, InsertRuns::Repeats(repeats)).await {
+                Ok(rows) => vec![rows / repeats.len() as u64; repeats.len()],
+                Err(_) => Vec::new(),
+            }
+        }
         _ => {
             let mut counts = Vec::new();
             by_key::repeat(workspace, statement, repeats, &mut counts).await.ok();
