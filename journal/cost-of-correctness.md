@@ -157,7 +157,7 @@ The data and protocol versions are both 15, so old and new nodes cannot run toge
 
 ## The changes since `0ea95f3a`
 
-[The changelog](../CHANGELOG.md) lists them. Those up to `d4cf1995` were measured together, in [three alternating runs each](../docs/performance.md#dashboards-under-the-stream).
+[The changelog](../CHANGELOG.md) lists them. Those up to `d4cf1995` were measured together, in [three alternating runs each](earlier-benchmarks.md#before-materialized-views).
 They include [a scale for each `NUMERIC`](plain-numeric.md), [new rules for writes](what-blind-writes-promise.md), [one fence](one-fence.md) and [a cheaper build](build-time.md).
 The tiles add up `BIGINT`s, and such a sum is now a `NUMERIC`, so that is where a cost was most likely. **None shows in a dashboard's wait or its CPU.**
 

@@ -2,6 +2,28 @@
 
 [The present figures](../docs/performance.md) replace these.
 
+## Before materialized views
+
+These are alternating runs of a release build with `silt bench --size quick --warm-up 20 --measure 50`, each with a new seed. Old is `0ea95f3a`.
+New is `d4cf1995`, which precedes materialized views, restores and sources. The machine was idle, and had 32 AMD EPYC cores and 128 GiB. Its host had
+other tenants, who took most from the first run and the last. Every run counted, all 16,532 answers were right, and no client saw an error. Waits are in milliseconds.
+
+| in order | seed | dashboard p50 / p99 | p99 of an hour's tiles | acknowledgment p50 / p99 | query CPU for a dashboard, ms | cores: query, delta, log | GiB | load, rows a second | checkpoint after it, s | store, dollars an hour |
+|---|---|---|---|---|---|---|---|---|---|---|
+| old | 1026825416 | 95 / 205 | 176 | 47 / 110 | 1,238 | 5.9, 3.2, 2.3 | 28.6 | 921,000 | 14.3 | 0.501 |
+| new | 2762060216 | 86 / **196** | 221 | 45 / 93 | 1,241 | 5.7, 3.1, 2.2 | 28.4 | 817,000 | 12.9 | 0.565 |
+| old | 101125755 | 89 / 220 | 138 | 42 / 100 | 1,107 | 5.9, 3.0, 2.2 | 28.6 | 1,110,000 | 13.1 | 0.495 |
+| new | 283939596 | 85 / **242** | 185 | 42 / 106 | 1,198 | 5.4, 2.8, 2.2 | 27.8 | 1,030,000 | 14.9 | 0.500 |
+| old | 3281090883 | 85 / 288 | 189 | 44 / 94 | 1,153 | 5.8, 3.0, 2.2 | 27.6 | 1,079,000 | 12.6 | 0.503 |
+| new | 3051527369 | 87 / **223** | 228 | 47 / 104 | 1,142 | 6.2, 3.2, 2.3 | 27.6 | 1,007,000 | 13.3 | 0.516 |
+
+A dashboard is within its target of a second. Each run has 219 to 263 of them, so its p99 is its third worst, and the worst of all took 339 ms.
+**An acknowledgment misses its aim of 50 ms at p99** in every run.
+
+A difference counts only if the new median is outside the old range. By that rule the waits of dashboards and acknowledgments, a dashboard's CPU, the memory, the load and the checkpoint
+are unchanged. **The p99 of an hour's tiles is a quarter longer, and the store's requests cost 3% more.** The load was also 7 to 11% slower in each pair.
+[The journal](cost-of-correctness.md#the-changes-since-0ea95f3a) has the rest of the comparison.
+
 ## Before and after the fixes
 
 These are alternating runs of `silt bench --size quick --warm-up 20 --measure 50`, with new seeds, on an idle machine with 32 AMD EPYC cores. Old is `d69194e`, and new is

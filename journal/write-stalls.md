@@ -29,3 +29,51 @@ So the delay is only 4 ms of an acknowledgment, and saves over a core. The guess
 **A scare that did not repeat.** One comparison had shown the p99 of an hour's tiles a quarter longer than the release's, and the load 7 to 11% slower. Three more alternating runs of `0ea95f3a`
 and `c04aac33`, which precedes the changes above, gave 341, 204 and 205 against 176, 140 and 166, and 830, 894 and 890 thousand rows a second against 831, 855 and 881.
 The release's own dashboard p99 was 476, 546 and 203 there. A p99 of 250 dashboards is its third worst, and says little by itself.
+
+## Writes stall when the disk is saturated
+
+The suspects were the disk, the log's backpressure and automatic rollups. These are one run each of a release build of `d7242b36`, on such a machine, with
+`silt bench --size quick --warm-up 50 --measure 50 --compare-one-in 50 --check-one-in 10`. All nodes and the store's emulator share one disk. The 1,198 answers that were replayed were right.
+
+| setting | seed | dashboard p50 / p99 | acknowledgment p50 / p99 / worst | its p99 in the worst 5 s, warm-up included | cores: query, delta, log | GiB | load, rows a second | the log's mean sync, and consensus | counts |
+|---|---|---|---|---|---|---|---|---|---|
+| default | 2767277482 | 80 / 246 | 26 / **1,615** / 2,256 | **14,750** | 5.4, 3.4, 1.4 | 32.6 | 653,000 | 4.0, 18.0 | **no** |
+| `cache.copy_bytes=0` | 1247058634 | 84 / 308 | 20 / **511** / 862 | 1,953 | 5.4, 3.5, 1.6 | 31.3 | 614,000 | 2.1, 7.5 | **no** |
+| `engine.auto_rollup_ratio=0` | 3370587177 | 59 / 145 | 19 / 87 / 537 | **13,641** | 5.0, 3.2, 1.5 | 31.1 | 595,000 | 2.0, 6.5 | yes |
+
+A script read `/proc/diskstats` beside each run, and appended and synced 4 KB to a file of its own five times a second. This is the first run, with every other period of 5 s:
+
+| the period ends at, s | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| acknowledgment p99 | 43 | 2,067 | 9,155 | 14,750 | 2,914 | 1,419 | 1,010 | 39 | 39 | 61 |
+| MB written | 2,221 | 3,475 | 2,363 | 3,653 | 2,975 | 1,433 | 2,406 | 1,760 | 1,244 | 3,159 |
+| the disk was busy, % | 40 | 87 | 99 | 95 | 76 | 76 | 81 | 28 | 25 | 52 |
+| the script's worst sync | 2 | 646 | 703 | 1,204 | 467 | 167 | 502 | 3 | 2 | 13 |
+
+- **It is the disk.** In all three runs, a program that is no part of Silt waited for its syncs when writers did. In the longest stalls the disk wrote about 480 MB a second. A run writes about 180 GB, load included.
+- It is not backpressure: in the measured time the log slowed, throttled and refused no write.
+- It is not rollups. The third run had none, and stalled for half a minute. It counts only because that fell in its warm-up.
+- Copies of files may lengthen a stall, since the run without them had none over 15 s. But it had three, and one run each proves little. In the measured 50 s the log wrote 7.2 to 7.4 GB,
+  the disk cache 2.2 to 3.2, and copies 2.3 to 2.5, of the disk's 19 or 20.
+- The only warnings were of one to seven folds and compactions that failed.
+
+## Against the release
+
+`e777d7eb` writes and removes copies more gently. **That did not end the stalls.** `2d610954` has it, and failed rule 2 in each of [three runs that alternated with the release's](../docs/performance.md#dashboards-under-the-stream).
+The same script ran beside all six, and also read `write_bytes` in each node's `/proc/PID/io`.
+
+| | `0ea95f3a` | `2d610954` |
+|---|---|---|
+| acknowledgment p99 in the worst 5 s, warm-up included | 210, 179, 127 | 9,545, 2,325, 854 |
+| the script's worst sync | 11, 26, 29 | 1,258, 1,333, 429 |
+| the disk's busiest 5 s, % | 32, 47, 36 | 99, 94, 90 |
+| GB written to the disk in the whole run | 122, 117, 116 | 208, 189, 191 |
+| GB written by query nodes from the stream's 5th second to its 90th | 0, 0, 0 | 20, 21, 20 |
+| the same before that, mostly in the load | 8, 8, 8 | 19, 15, 16 |
+| GB written by delta nodes before that | 30, 30, 25 | 43, 41, 34 |
+
+The query nodes wrote 15 to 16 GB by the 45th second, at up to 580 MB a second, and each run's first stall began in that burst. It is probably the first copies of files, though the counter does not tell them from the disk cache.
+Some stalls came later, at only 250 to 400 MB a second, so the disk may also slow down after a burst. The log slowed, throttled and refused no write in the measured time.
+The log nodes' own counter exceeded the whole disk's, so it is left out, and the other nodes' are upper bounds.
+
+Why the load is 37% slower is not known. It was as slow without copies, and without automatic rollups. A separate disk for the log has not been tried.
