@@ -8,6 +8,7 @@
 
 use std::fs;
 use std::io::{Error, ErrorKind, Result};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -17,8 +18,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use nix::sys::statvfs::fstatvfs;
 
 const HEADROOM_BYTES: u64 = 1 << 30;
-/// Less than this is not worth [a request of its own](DiskFile::start_write_back) to the disk.
-pub const WRITE_BACK_BYTES: usize = 256 << 10;
+/// Less than this is not worth [a request of its own](DiskFile::write_back_later) to the disk.
+pub const WRITE_BACK_BYTES: u64 = 256 << 10;
 
 static HAS_BEEN_FULL: AtomicBool = AtomicBool::new(false);
 
@@ -111,9 +112,8 @@ pub trait DiskFile: Send + Sync {
         self.write_at(offset, bytes)
     }
 
-    /// Has the kernel begin to send the file's writes to the disk, and does not wait for that. Left alone, it would gather
-    /// gigabytes and send them at once, and a log on the same disk would wait behind them all.
-    fn start_write_back(&self) {}
+    /// Has these bytes sent to the disk by and by, if the file lasts, at a pace that does not hold up a log on the same disk.
+    fn write_back_later(&self, _bytes: Range<u64>) {}
 }
 
 /// A real folder.
@@ -204,17 +204,15 @@ impl DiskFile for fs::File {
     fn spill_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         check_headroom(self, bytes.len() as u64)?;
         self.write_all_at(bytes, offset)?;
-        if bytes.len() >= WRITE_BACK_BYTES {
-            self.start_write_back();
-        }
+        self.write_back_later(offset..offset + bytes.len() as u64);
         Ok(())
     }
 
     #[cfg(target_os = "linux")]
-    fn start_write_back(&self) {
-        use std::os::fd::AsRawFd;
-        // SAFETY: it takes no pointer, and the descriptor is open. If it fails, the kernel writes in its own time.
-        unsafe { nix::libc::sync_file_range(self.as_raw_fd(), 0, 0, nix::libc::SYNC_FILE_RANGE_WRITE) };
+    fn write_back_later(&self, bytes: Range<u64>) {
+        if bytes.end - bytes.start >= WRITE_BACK_BYTES {
+            crate::write_back::schedule(self, bytes);
+        }
     }
 }
 

@@ -21,6 +21,8 @@ pub mod simulated;
 pub mod stall;
 pub mod tls;
 pub mod watch;
+#[cfg(target_os = "linux")]
+mod write_back;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -348,7 +348,7 @@ impl LocalCopy {
         for start in (0..*size_bytes).step_by(READ_BYTES as usize) {
             let extent = Extent { object: object.clone(), bytes: start..(start + READ_BYTES).min(*size_bytes) };
             let (bytes, file) = (store.get_extent(&extent).await.map_err(DownloadFailure::Object)?, file.clone());
-            let write = move || file.write_at(start, &bytes).map(|()| file.start_write_back());
+            let write = move || file.write_at(start, &bytes).map(|()| file.write_back_later(extent.bytes));
             host.cores.foreground(write).await.map_err(DownloadFailure::Disk)?;
         }
         metrics::counter!("silt_delta_index_fetched_bytes_total").increment(*size_bytes);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io::Result;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -84,8 +85,8 @@ impl DiskFile for Watched<dyn DiskFile> {
         self.call(|file| file.spill_at(offset, bytes))
     }
 
-    fn start_write_back(&self) {
-        self.call(|file| file.start_write_back());
+    fn write_back_later(&self, bytes: Range<u64>) {
+        self.call(|file| file.write_back_later(bytes));
     }
 
     fn size_bytes(&self) -> Result<u64> {

@@ -155,13 +155,10 @@ impl ObjectCopies {
 }
 
 impl CopyFile {
-    /// A copy need not survive a crash. But the log may share the disk, and its syncs would stall if the kernel wrote out
-    /// gigabytes at once. So each piece is sent on its way at once.
+    /// A copy need not survive a crash, so it is never synced.
     fn write_at(&self, offset: u64, piece: &[u8]) -> std::io::Result<()> {
         let file = File::options().write(true).create(offset == 0).truncate(false).open(&self.path)?;
-        file.spill_at(offset, piece)?;
-        file.start_write_back();
-        Ok(())
+        file.spill_at(offset, piece)
     }
 }
 

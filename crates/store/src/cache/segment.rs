@@ -134,7 +134,7 @@ pub(super) struct OpenSegment {
     end: u32,
     list_end: u64,
     room_bytes: u64,
-    /// Where the records ended when their write-back was last started.
+    /// Where the records ended when their write-back was last asked for.
     written_back: u32,
 }
 
@@ -155,8 +155,8 @@ impl OpenSegment {
         }
         self.end += place.length;
         self.room_bytes -= room_bytes(record.len());
-        if (self.end - self.written_back) as usize >= WRITE_BACK_BYTES {
-            self.records.start_write_back();
+        if u64::from(self.end - self.written_back) >= WRITE_BACK_BYTES {
+            self.records.write_back_later(self.written_back.into()..self.end.into());
             self.written_back = self.end;
         }
         Ok(place)
