@@ -165,7 +165,10 @@ impl Buckets {
     ) -> S3Result<()> {
         let mut trailer = serde_json::to_vec(&object).map_err(S3Error::internal_error)?;
         trailer.extend((trailer.len() as u32).to_le_bytes());
-        draft.file.write_all(&trailer).and_then(|()| draft.file.sync_all()).map_err(failed)?;
+        draft.file.write_all(&trailer).map_err(failed)?;
+        if !is_hidden(bucket) {
+            draft.file.sync_all().map_err(failed)?;
+        }
 
         let path = self.path(bucket, &object.key);
         let _old = hold_open(&path);
@@ -176,7 +179,7 @@ impl Buckets {
                 |()| {
                     fs::rename(&draft.path, &path).map_err(failed)?;
                     objects.insert(object.key.clone(), Arc::new(object));
-                    self.created.fetch_add(u64::from(!bucket.starts_with('.')), Relaxed);
+                    self.created.fetch_add(u64::from(!is_hidden(bucket)), Relaxed);
                     Ok(())
                 },
             )
@@ -201,6 +204,11 @@ impl Buckets {
     fn path(&self, bucket: &str, key: &str) -> PathBuf {
         self.root.join(bucket).join(hex(&Sha256::checksum(key.as_bytes())))
     }
+}
+
+/// Such a bucket is the emulator's own, and its objects are not synced.
+fn is_hidden(bucket: &str) -> bool {
+    bucket.starts_with('.')
 }
 
 /// Freeing a large file is slow. While it is open, that is put off until the lock has been released.

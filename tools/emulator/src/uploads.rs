@@ -4,8 +4,11 @@
 //! {id}/{bucket}/{key}     empty: the upload exists, and has these attributes
 //! {id}#{part number}      a part
 //! ```
+//!
+//! A part is not synced, because it is usually copied into its object and removed within seconds, and the disk would take
+//! every byte twice. One that a loss of power has torn is removed at the next start, and its upload then cannot be completed.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -23,7 +26,24 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 pub(crate) fn prepare(buckets: &Buckets) -> S3Result<()> {
     buckets.create_bucket(UPLOADS).map_err(failed)?;
-    remove_abandoned(buckets)
+    remove_abandoned(buckets)?;
+    remove_torn_parts(buckets)
+}
+
+fn remove_torn_parts(buckets: &Buckets) -> S3Result<()> {
+    for part in below(buckets, "")?.iter().filter(|object| object.size_bytes > 0) {
+        let mut contents = BufReader::new(buckets.read(UPLOADS, &part.key)?.1.take(part.size_bytes));
+        let mut digest = Md5::new();
+        while let piece @ [_, ..] = contents.fill_buf().map_err(failed)? {
+            digest.update(piece);
+            let length = piece.len();
+            contents.consume(length);
+        }
+        if hex(&digest.finalize()) != part.etag {
+            buckets.delete(UPLOADS, std::slice::from_ref(&part.key))?;
+        }
+    }
+    Ok(())
 }
 
 fn remove_abandoned(buckets: &Buckets) -> S3Result<()> {
@@ -122,5 +142,35 @@ impl Upload {
     fn marker(&self, buckets: &Buckets) -> S3Result<Arc<ObjectMetadata>> {
         let marker = buckets.inspect(UPLOADS, |objects| objects.get(&self.marker_key()).cloned())?;
         marker.ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_restart_keeps_sound_parts_and_removes_torn_ones() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || {
+            let buckets = Buckets::open(folder.path()).unwrap();
+            prepare(&buckets).unwrap();
+            buckets
+        };
+        let buckets = start();
+        buckets.create_bucket("b").unwrap();
+        let upload = Upload::begin(&buckets, "b".into(), "k".into(), Attributes::default()).unwrap();
+        for (number, on_disk) in [(1, b"rows"), (2, b"ro\0\0")] {
+            let (key, etag) = (upload.part_key(&buckets, number).unwrap(), hex(&Md5::checksum(b"rows")));
+            let (modified, attributes) = (SystemTime::now(), Attributes::default());
+            let mut draft = buckets.draft().unwrap();
+            draft.file.write_all(on_disk).unwrap();
+            let part = ObjectMetadata { key, size_bytes: 4, etag, modified, attributes };
+            buckets.commit(UPLOADS, draft, part, &Condition::default()).unwrap();
+        }
+        drop(buckets);
+        assert_eq!(Vec::from_iter(upload.parts(&start()).unwrap().into_iter().map(|(number, _)| number)), [1]);
     }
 }
