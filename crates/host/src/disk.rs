@@ -28,6 +28,14 @@ pub fn has_been_full() -> bool {
     HAS_BEEN_FULL.load(Ordering::Relaxed)
 }
 
+/// Whether writes that can wait, such as those of copies, should do so until the disk has taken the earlier ones.
+pub fn is_behind() -> bool {
+    #[cfg(target_os = "linux")]
+    return crate::write_back::is_behind();
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
 pub fn is_lack_of_room(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

@@ -10,19 +10,24 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use nix::libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WRITE, sync_file_range};
 
-/// By default Linux itself begins after 30 s.
+/// How long a write waits, unless more than so many bytes do. By default Linux itself begins after 30 s.
 const DELAY: Duration = Duration::from_secs(20);
+const MAX_DELAYED_BYTES: u64 = 256 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PIECE_BYTES: u64 = 2 << 20;
-/// While it is on time, the thread rests this many times as long as the disk took.
-const REST_PER_WRITE: f64 = 30.0;
-/// The rests shorten as it falls behind, and end when it is this late. So it keeps up with any rate that the disk can.
-const MAX_LATENESS: Duration = Duration::from_secs(90);
+/// The thread rests this many times as long as the disk took.
+const REST_PER_WRITE: f64 = 25.0;
+/// With this much waiting, writes that are optional pause, and the rests begin to shorten.
+const BEHIND_BYTES: u64 = 384 << 20;
+/// With this much there are no rests. So it keeps up with any rate that the disk can.
+const RESTLESS_BYTES: u64 = 1 << 30;
 /// Any more are left to the kernel.
 const MAX_QUEUED: usize = 1 << 14;
 
@@ -32,6 +37,7 @@ struct UnsyncedWrite {
     due: Instant,
 }
 
+static QUEUED_BYTES: AtomicU64 = AtomicU64::new(0);
 static QUEUE: LazyLock<SyncSender<UnsyncedWrite>> = LazyLock::new(|| {
     let (sender, receiver) = sync_channel(MAX_QUEUED);
     thread::Builder::new().name("write-back".into()).spawn(|| receiver.into_iter().for_each(send_when_due)).ok();
@@ -41,16 +47,30 @@ static QUEUE: LazyLock<SyncSender<UnsyncedWrite>> = LazyLock::new(|| {
 /// Only the file's name is kept, so that its room is freed as soon as it is removed.
 pub(crate) fn schedule(file: &File, bytes: Range<u64>) {
     if let Ok(path) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())) {
-        QUEUE.try_send(UnsyncedWrite { path, bytes, due: Instant::now() + DELAY }).ok();
+        let len = bytes.end - bytes.start;
+        QUEUED_BYTES.fetch_add(len, Relaxed);
+        if QUEUE.try_send(UnsyncedWrite { path, bytes, due: Instant::now() + DELAY }).is_err() {
+            QUEUED_BYTES.fetch_sub(len, Relaxed);
+        }
     }
 }
 
+pub(crate) fn is_behind() -> bool {
+    QUEUED_BYTES.load(Relaxed) > BEHIND_BYTES
+}
+
 fn send_when_due(UnsyncedWrite { path, bytes, due }: UnsyncedWrite) {
-    sleep(due.saturating_duration_since(Instant::now()));
-    for start in bytes.clone().step_by(PIECE_BYTES as usize) {
-        let Some(took) = send(&path, start, PIECE_BYTES.min(bytes.end - start)) else { return };
-        sleep(rest_after(took, due.elapsed()));
+    while Instant::now() < due && QUEUED_BYTES.load(Relaxed) <= MAX_DELAYED_BYTES {
+        sleep(POLL_INTERVAL);
     }
+    for start in bytes.clone().step_by(PIECE_BYTES as usize) {
+        let Some(took) = send(&path, start, PIECE_BYTES.min(bytes.end - start)) else { break };
+        let began = Instant::now();
+        while let Some(left) = rest_after(took, QUEUED_BYTES.load(Relaxed)).checked_sub(began.elapsed()) {
+            sleep(left.min(POLL_INTERVAL));
+        }
+    }
+    QUEUED_BYTES.fetch_sub(bytes.end - bytes.start, Relaxed);
 }
 
 /// Returns how long the disk took, or `None` if the file is gone.
@@ -64,9 +84,9 @@ fn send(path: &Path, offset: u64, len: u64) -> Option<Duration> {
     Some(began.elapsed())
 }
 
-fn rest_after(took: Duration, lateness: Duration) -> Duration {
-    let slack = MAX_LATENESS.saturating_sub(lateness);
-    took.mul_f64(REST_PER_WRITE * slack.div_duration_f64(MAX_LATENESS)).min(slack)
+fn rest_after(took: Duration, queued_bytes: u64) -> Duration {
+    let ease = RESTLESS_BYTES.saturating_sub(queued_bytes) as f64 / (RESTLESS_BYTES - BEHIND_BYTES) as f64;
+    took.mul_f64(REST_PER_WRITE * ease.min(1.0))
 }
 
 #[cfg(test)]
@@ -74,13 +94,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_disk_is_given_longer_rests_but_never_past_the_limit() {
-        let ms = Duration::from_millis;
-        assert_eq!(rest_after(ms(1), Duration::ZERO), ms(30));
-        assert_eq!(rest_after(ms(100), Duration::ZERO), ms(3000));
-        assert_eq!(rest_after(ms(100), MAX_LATENESS / 2), ms(1500));
-        assert_eq!(rest_after(ms(60_000), MAX_LATENESS / 2), MAX_LATENESS / 2);
-        assert_eq!(rest_after(ms(100), MAX_LATENESS * 2), Duration::ZERO);
+    fn rests_grow_with_the_disks_wait_and_shrink_with_the_backlog() {
+        let secs = Duration::from_secs;
+        assert_eq!(rest_after(secs(1), 0), secs(25));
+        assert_eq!(rest_after(secs(4), BEHIND_BYTES), secs(100));
+        assert_eq!(rest_after(secs(4), BEHIND_BYTES.midpoint(RESTLESS_BYTES)), secs(50));
+        assert_eq!(rest_after(secs(4), 2 * RESTLESS_BYTES), Duration::ZERO);
     }
 
     #[test]

@@ -23,13 +23,14 @@ use futures::{Stream, TryStreamExt};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use silt_core::{Error, Extent, ObjectName, Result};
-use silt_host::disk::{DiskFile, spare_bytes};
+use silt_host::disk::{self, DiskFile, spare_bytes};
 use tokio::sync::Semaphore;
 
 use super::threads::DiskThreads;
 
 /// There are as many threads again for writes, so a read never queues behind one.
 const READ_THREADS: usize = 4;
+const BACKLOG_PAUSE: Duration = Duration::from_millis(50);
 const REMOVAL_STEP_BYTES: u64 = 16 << 20;
 const REMOVAL_PAUSE: Duration = Duration::from_millis(50);
 
@@ -104,7 +105,13 @@ impl ObjectCopies {
         let copy = Arc::new(CopyFile { path, size_bytes, remover: self.remover.clone() });
         let append = |offset: u64, piece: Bytes| {
             let copy = copy.clone();
-            self.call_disk(&self.writes, move || copy.write_at(offset, &piece).map(|()| offset + piece.len() as u64))
+            async move {
+                while disk::is_behind() {
+                    tokio::time::sleep(BACKLOG_PAUSE).await;
+                }
+                let write = move || copy.write_at(offset, &piece).map(|()| offset + piece.len() as u64);
+                self.call_disk(&self.writes, write).await
+            }
         };
         assert_eq!(pieces.try_fold(0, append).await?, size_bytes, "the pieces are the whole object");
         self.copies.lock().insert(name, copy);

@@ -77,7 +77,7 @@ impl<K: CacheKey> Saver<K> {
         while let Some((key, _)) = missing.last()
             && (used_bytes + written_bytes) as f64 <= MOST_OF_DISK * capacity_bytes
         {
-            if written_bytes as f64 >= self.allowed_bytes {
+            if written_bytes as f64 >= self.allowed_bytes || silt_host::disk::is_behind() {
                 tiers.may_have_unsaved.store(true, Relaxed);
                 break;
             }
