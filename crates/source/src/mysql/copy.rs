@@ -97,6 +97,7 @@ impl RangeReader for MysqlConnection {
             // A float is shown with only six digits.
             (kind::FLOAT, name) => format!("{name} * 1e0"),
             (kind::BITS | kind::ENUM | kind::SET, name) => format!("CAST({name} AS UNSIGNED)"),
+            (kind::UUID | kind::INET, name) => format!("CAST({name} AS BINARY)"),
             (_, name) => name,
         });
         Ok(format!("SELECT {} FROM {} WHERE {range}", Vec::from_iter(columns).join(", "), name_of(table)))

@@ -159,7 +159,12 @@ pub(super) async fn describe(origin: &mut MysqlConnection, [schema, name]: [Stri
         let labels = declared.split_once("('").map_or("", |(_, list)| list.strip_suffix("')").unwrap_or(list));
         table.labels.push(labels_in(labels));
         let key_place = key.iter().position(|[it]| *it == name).map(|place| place as u16);
-        let type_modifier = if ty == "binary" { number(&length)? } else { 0 };
+        let type_modifier = match &*ty {
+            "binary" => number(&length)?,
+            "uuid" | "inet6" => 16,
+            "inet4" => 4,
+            _ => 0,
+        };
         table.columns.push(OriginColumn { number: at, name, type_oid, type_modifier, held_as, key_place });
     }
     let obstacles = obstacles.iter().map(|obstacle| format!("table {} {obstacle}", quoted_name(&table))).collect();
@@ -207,6 +212,10 @@ fn column_type(ty: &str, declared: &str, charset: &str, [precision, scale]: [u8;
         "enum" => (kind::ENUM, Text),
         "set" => (kind::SET, Text),
         "binary" | "varbinary" | "tinyblob" | "blob" | "mediumblob" | "longblob" => (kind::BYTES, Bytea),
+        "geometry" | "point" | "linestring" | "polygon" | "multipoint" | "multilinestring" | "multipolygon"
+        | "geometrycollection" | "geomcollection" => (kind::BYTES, Bytea),
+        "uuid" => (kind::UUID, Uuid),
+        "inet4" | "inet6" => (kind::INET, Text),
         "char" | "varchar" | "tinytext" | "text" | "mediumtext" | "longtext" => match charset {
             "utf8mb4" | "utf8mb3" | "utf8" | "ascii" => (kind::PLAIN, Text),
             "latin1" => (kind::LATIN1, Text),

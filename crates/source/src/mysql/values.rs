@@ -1,11 +1,13 @@
 //! MySQL's values. The log's are first spelled as a copy's query gives them, and [`spelled`] then takes both the rest of the way.
 
 use std::fmt::Write;
+use std::net::{Ipv4Addr, Ipv6Addr};
 
 use bytes::Bytes;
 use chrono::DateTime;
 use silt_core::Result;
 use silt_core::catalog::OriginTable;
+use silt_sql::types::output;
 
 use super::connection::MysqlPacket;
 use crate::socket::{malformed, number};
@@ -22,6 +24,9 @@ pub(super) mod kind {
     pub const BYTES: u32 = 6;
     pub const ENUM: u32 = 7;
     pub const SET: u32 = 8;
+    /// These two come as bytes, and are padded likewise.
+    pub const UUID: u32 = 9;
+    pub const INET: u32 = 10;
 }
 
 /// The text that Silt reads.
@@ -32,10 +37,11 @@ pub(super) fn spelled(table: &OriginTable, column: usize, text: Bytes) -> Result
         kind::DATE if text.starts_with(b"0000-00-00") && text.iter().all(|byte| b"0-:. ".contains(byte)) => {
             "-infinity".into()
         }
-        kind::BYTES => {
-            let digits =
-                text.iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|half| b"0123456789abcdef"[usize::from(half)]);
-            b"\\x".iter().copied().chain(digits).collect()
+        kind::INET => address(&text)?.into(),
+        kind @ (kind::BYTES | kind::UUID) => {
+            let mut digits = Vec::from(if kind == kind::BYTES { "\\x" } else { "" });
+            output::hex(&text, &mut digits);
+            digits.into()
         }
         kind::ENUM => [""].into_iter().chain(labels()).nth(code()? as usize).ok_or_else(malformed)?.to_owned().into(),
         kind::SET => {
@@ -45,6 +51,24 @@ pub(super) fn spelled(table: &OriginTable, column: usize, text: Bytes) -> Result
                 .into()
         }
         _ => text,
+    })
+}
+
+/// As MariaDB spells it. Unlike Rust, it shortens even a single zero, and shows an address in `::/96` with dots.
+fn address(bytes: &[u8]) -> Result<String> {
+    if let Ok(short) = <[u8; 4]>::try_from(bytes) {
+        return Ok(Ipv4Addr::from(short).to_string());
+    }
+    let long = Ipv6Addr::from(<[u8; 16]>::try_from(bytes).map_err(|_| malformed())?);
+    let groups = long.segments();
+    let hex = |groups: &[u16]| Vec::from_iter(groups.iter().map(|group| format!("{group:x}"))).join(":");
+    let zeros_at = |&at: &usize| groups[at..].iter().take_while(|&&group| group == 0).count();
+    let gap = (0..groups.len()).rev().max_by_key(zeros_at).filter(|at| zeros_at(at) > 0);
+    Ok(match (long.to_ipv4(), gap) {
+        (Some(short), _) if groups[5] != 0 => format!("::ffff:{short}"),
+        (Some(short), _) if groups[6] != 0 => format!("::{short}"),
+        (_, Some(at)) => format!("{}::{}", hex(&groups[..at]), hex(&groups[at + zeros_at(&at)..])),
+        (_, None) => hex(&groups),
     })
 }
 

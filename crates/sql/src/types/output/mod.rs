@@ -327,7 +327,7 @@ fn integer(value: impl itoa::Integer, out: &mut Vec<u8>) {
     out.put_slice(itoa::Buffer::new().format(value).as_bytes());
 }
 
-fn hex(bytes: &[u8], out: &mut Vec<u8>) {
+pub fn hex(bytes: &[u8], out: &mut Vec<u8>) {
     out.extend(bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|digit| b"0123456789abcdef"[digit as usize]));
 }
 
@@ -346,7 +346,7 @@ fn float<F: Into<f64> + Copy + std::fmt::Display + std::fmt::LowerExp>(value: F,
 }
 
 /// Returns the era, which comes after any time and offset.
-fn date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
+pub fn date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
     use chrono::Datelike;
     // The calendar repeats every 400 years, which brings any day within chrono's range.
     const DAYS_PER_CYCLE: i64 = 146_097;
@@ -356,7 +356,7 @@ fn date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
     if year > 0 { b"" } else { b" BC" }
 }
 
-fn clock(micros: u64, out: &mut Vec<u8>) {
+pub fn clock(micros: u64, out: &mut Vec<u8>) {
     let (seconds, fraction) = (micros / 1_000_000, micros % 1_000_000);
     put(out, format_args!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
     if fraction > 0 {
@@ -365,7 +365,7 @@ fn clock(micros: u64, out: &mut Vec<u8>) {
     }
 }
 
-fn timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) {
+pub fn timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) {
     if matches!(micros, i64::MIN | i64::MAX) {
         return out.put_slice(if micros < 0 { b"-infinity" } else { b"infinity" });
     }
