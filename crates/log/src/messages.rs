@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Catalog;
-use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
+use silt_core::{ClusterTaskId, Epoch, Lsn, NodeName, TableId, UnixMillis};
 use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
@@ -46,6 +46,7 @@ requests! {
     Report: "log.heartbeat" on Quick -> ();
     GetReports: "log.reports" on Quick -> Reports;
     GetSources: "log.sources" on Bulk -> Vec<crate::SourceProgress>;
+    GetOffsets: "log.offsets" on Bulk -> Vec<(String, u64)>;
     IsResend: "log.is_resend" on Quick -> bool;
     GetCheckpointState: "log.cut" on Bulk -> CheckpointState;
     GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;
@@ -214,6 +215,9 @@ pub(crate) struct GetReports;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetSources;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetOffsets(pub ClusterTaskId);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct IsResend(pub SourcePosition);

@@ -13,7 +13,7 @@ use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::catalog::TaskClaim;
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::envelope::encoded_bytes;
-use silt_core::{Error, JobId, Lsn, SequenceId, TableId};
+use silt_core::{ClusterTaskId, Error, JobId, Lsn, SequenceId, TableId};
 
 use crate::{CommitDelay, Ddl, Premise};
 
@@ -96,6 +96,8 @@ pub enum Op<B = Batch> {
     Expect(Vec<Premise>),
     /// Refuses the transaction unless this is the latest run of its task. That is checked even before its sequence number.
     CheckClaim(TaskClaim),
+    /// Sets numbers that a source's task keeps under names of its own, such as its offsets in Kafka. Zero removes one.
+    SetOffsets(ClusterTaskId, Vec<(String, u64)>),
 }
 
 impl From<Ddl> for Op {

@@ -15,7 +15,7 @@ use silt_txn::Transaction;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::changes::MirrorChanges;
+use crate::changes::{MirrorChanges, SentChange};
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::SentRow;
 use crate::run::{SourceRun, SourceSetback, StaleTables, commit_patiently, table_in};
@@ -76,26 +76,20 @@ impl<'a> ChangeApplier<'a> {
         Ok(())
     }
 
-    pub async fn change(
-        &mut self,
-        place: usize,
-        old: Option<SentRow>,
-        new: Option<SentRow>,
-        bytes: usize,
-    ) -> Result<()> {
+    pub async fn change(&mut self, place: usize, change: SentChange, bytes: usize) -> Result<()> {
         self.begin().await?;
         let workspace = self.open.as_mut().expect("it has just been begun").workspace();
         let changes = match self.changes.entry(place) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(absent) => {
                 let table = &self.run.source.tables[place];
-                absent.insert(MirrorChanges::new(self.run, &table_in(workspace, table.mirror).await?, &table.origin)?)
+                absent.insert(MirrorChanges::new(self.run, &table_in(workspace, table.target()).await?, &table.origin)?)
             }
         };
         *self.open_bytes.entry(place).or_default() += bytes;
         self.open_changes += 1;
         self.gathered_bytes += bytes;
-        changes.add(old, new)?;
+        changes.add(change)?;
         changes.make_room(workspace).await?;
         if self.gathered_bytes > self.run.node.gathered_bytes() {
             self.is_full = true;
@@ -131,11 +125,29 @@ impl<'a> ChangeApplier<'a> {
         Ok(transaction)
     }
 
+    /// Whether the changes so far leave a row with the key of this one.
+    pub async fn has_row(&mut self, place: usize, row: &SentRow) -> Result<bool> {
+        let transaction = self.take_settled().await?;
+        let workspace = self.open.insert(transaction).workspace();
+        workspace.forget_view();
+        let table = &self.run.source.tables[place];
+        MirrorChanges::new(self.run, &table_in(workspace, table.target()).await?, &table.origin)?
+            .finds(workspace, row)
+            .await
+    }
+
+    /// They go with the next commit.
+    pub async fn set_offsets(&mut self, offsets: Vec<(String, u64)>) -> Result<()> {
+        self.begin().await?;
+        self.open.as_mut().expect("it has just been begun").workspace().offsets = offsets;
+        Ok(())
+    }
+
     pub async fn truncate(&mut self, place: usize) -> Result<()> {
         self.changes.remove(&place);
         let mut transaction = self.take_settled().await?;
         let workspace = transaction.workspace();
-        let mirror = table_in(workspace, self.run.source.tables[place].mirror).await?;
+        let mirror = table_in(workspace, self.run.source.tables[place].target()).await?;
         if self.run.source.options.shard_column.is_some() {
             shards::delete_shard(workspace, &mirror, &self.run.source.name).boxed().await?;
         } else {
@@ -156,9 +168,11 @@ impl<'a> ChangeApplier<'a> {
                     self.run.alter_shared(&mut transaction, known.mirror, &found.table, shard_column).await?
                 }
                 None => {
-                    self.run
-                        .alter(&mut transaction, known.mirror, columns::alterations(&known.origin, &found, true)?)
-                        .await?
+                    for table in known.copy.into_iter().chain([known.mirror]) {
+                        self.run
+                            .alter(&mut transaction, table, columns::alterations(&known.origin, &found, true)?)
+                            .await?;
+                    }
                 }
             }
             let origin = Arc::new(found.table);

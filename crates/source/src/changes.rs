@@ -90,6 +90,23 @@ impl MirrorRows {
     }
 }
 
+/// With no old row it is an upsert, and with no new one a delete. Of the old row, only the key is used.
+pub(crate) struct SentChange {
+    pub old: Option<SentRow>,
+    pub new: Option<SentRow>,
+    /// Whether it may have been sent before, and its row deleted since. If so, it does nothing when that row is missing.
+    pub may_be_repeat: bool,
+}
+
+impl SentChange {
+    pub fn new(old: Option<SentRow>, new: Option<SentRow>) -> Self {
+        Self { old, new, may_be_repeat: false }
+    }
+}
+
+/// PostgreSQL moves the largest values out of a row of over 2 kB. It would take dozens of values for one this short to be among them.
+const NEVER_LARGE_BYTES: usize = 100;
+
 /// The text of each column of a key.
 type SentKey = Vec<Bytes>;
 
@@ -97,6 +114,7 @@ struct GatheredRow {
     values: SentRow,
     /// The key under which the workspace has the values that are still `Unchanged`.
     stored_as: Option<SentKey>,
+    may_be_repeat: bool,
 }
 
 /// The changes to one table that the workspace does not have yet.
@@ -129,15 +147,28 @@ impl MirrorChanges {
     }
 
     fn row_is_missing(&self) -> Error {
-        cannot_follow(format!("table \"{}\" lacks a row that PostgreSQL has updated", self.origin.name))
+        let name = &self.origin.name;
+        cannot_follow(format!(
+            "table \"{name}\" lacks a row that PostgreSQL has updated, and the update lacks its large values"
+        ))
     }
 
-    pub fn add(&mut self, old: Option<SentRow>, new: Option<SentRow>) -> Result<()> {
+    fn check_truly_null(&self, column: usize, old_value: &[u8]) -> Result<()> {
+        if old_value.len() <= NEVER_LARGE_BYTES {
+            return Ok(());
+        }
+        Err(cannot_follow(format!(
+            "{}.{} is null, which for a large array of its type may mean that it has not changed: give the table REPLICA IDENTITY FULL",
+            self.origin.name, self.origin.columns[column].name
+        )))
+    }
+
+    pub fn add(&mut self, SentChange { old, new, may_be_repeat }: SentChange) -> Result<()> {
         if old.iter().chain(&new).any(|row| row.len() != self.encoded.width()) {
             return Err(malformed());
         }
-        if self.reads_rows() || new.as_ref().is_some_and(|new| new.contains(&SentValue::Unchanged)) {
-            return self.gather(old, new);
+        if self.reads_rows() || new.as_ref().is_some_and(|new| new.iter().any(SentValue::needs_old_row)) {
+            return self.gather(old, new, may_be_repeat);
         }
         if let Some(old) = old {
             let key = self.key_of(&old)?;
@@ -149,18 +180,24 @@ impl MirrorChanges {
     }
 
     fn upsert(&mut self, values: &SentRow, stored: &[Datum<'_>]) -> Result<()> {
-        let out = &mut self.encoded;
         for (column, value) in values.iter().enumerate() {
+            let out = &mut self.encoded;
             match value {
                 SentValue::Null => out.set(column, None)?,
                 SentValue::Text(text) => out.set(column, Some(text))?,
                 SentValue::Unchanged => out.rows.set(out.targets[column], stored[out.targets[column]]),
+                SentValue::NullOrUnchanged => {
+                    out.set(column, None)?;
+                    if let Some(Datum::Bytes(old_value)) = stored.get(out.targets[column]) {
+                        self.check_truly_null(column, old_value)?;
+                    }
+                }
             }
         }
-        out.upsert()
+        self.encoded.upsert()
     }
 
-    fn gather(&mut self, old: Option<SentRow>, new: Option<SentRow>) -> Result<()> {
+    fn gather(&mut self, old: Option<SentRow>, new: Option<SentRow>, may_be_repeat: bool) -> Result<()> {
         let old_key = self.key_of(old.as_ref().or(new.as_ref()).ok_or_else(malformed)?)?;
         let replaced = self.gathered.insert(old_key.clone(), None);
         let Some(mut values) = new else { return Ok(()) };
@@ -170,16 +207,26 @@ impl MirrorChanges {
             }
         }
         let stored_as = match replaced {
-            _ if !values.contains(&SentValue::Unchanged) => None,
+            _ if !values.iter().any(SentValue::needs_old_row) => None,
             None => Some(old_key),
+            Some(None) if !values.contains(&SentValue::Unchanged) => None,
+            Some(None) if may_be_repeat => return Ok(()),
             Some(None) => return Err(self.row_is_missing()),
             Some(Some(replaced)) => {
-                let unchanged = values.iter_mut().zip(replaced.values).filter(|(new, _)| **new == SentValue::Unchanged);
-                unchanged.for_each(|(new, old)| *new = old);
+                for (column, (new, old)) in values.iter_mut().zip(replaced.values).enumerate() {
+                    match (&*new, old) {
+                        (SentValue::Unchanged, old) | (SentValue::NullOrUnchanged, old @ SentValue::Null) => *new = old,
+                        (SentValue::NullOrUnchanged, SentValue::Text(old_value)) => {
+                            self.check_truly_null(column, &old_value)?;
+                            *new = SentValue::Null;
+                        }
+                        _ => {}
+                    }
+                }
                 replaced.stored_as
             }
         };
-        self.gathered.insert(self.key_of(&values)?, Some(GatheredRow { values, stored_as }));
+        self.gathered.insert(self.key_of(&values)?, Some(GatheredRow { values, stored_as, may_be_repeat }));
         Ok(())
     }
 
@@ -219,17 +266,31 @@ impl MirrorChanges {
         let (keys, mirror) = (keys_of(&wanted.take_batch())?, self.write.table.clone());
         let snapshot = workspace.snapshot().await?;
         let mut stored_rows = RowsByKey::new(workspace.writes().len(), &mirror, &snapshot, &keys);
-        for GatheredRow { values, stored_as } in gathered.values().flatten() {
+        for GatheredRow { values, stored_as, may_be_repeat } in gathered.values().flatten() {
             let (stored_row, mut stored);
             stored = Vec::new();
             if stored_as.is_some() {
-                stored_row = stored_rows.next(workspace.overlay()).await?.row.ok_or_else(|| self.row_is_missing())?;
-                row::decode(&mirror.schema, &stored_row, &mut stored)?;
+                stored_row = stored_rows.next(workspace.overlay()).await?.row;
+                match &stored_row {
+                    Some(row) => row::decode(&mirror.schema, row, &mut stored)?,
+                    None if !values.contains(&SentValue::Unchanged) => {}
+                    None if *may_be_repeat => continue,
+                    None => return Err(self.row_is_missing()),
+                }
             }
             self.upsert(values, &stored)?;
             self.make_room(workspace).await?;
         }
         self.push(workspace).await
+    }
+
+    /// Whether the workspace has a row with the key of this one.
+    pub async fn finds(mut self, workspace: &mut Workspace, row: &SentRow) -> Result<bool> {
+        self.encoded.delete(&self.key_columns, &self.key_of(row)?)?;
+        let keys = keys_of(&self.encoded.take_batch())?;
+        let snapshot = workspace.snapshot().await?;
+        let mut stored_rows = RowsByKey::new(workspace.writes().len(), &self.write.table, &snapshot, &keys);
+        Ok(stored_rows.next(workspace.overlay()).await?.row.is_some())
     }
 
     pub async fn make_room(&mut self, workspace: &mut Workspace) -> Result<()> {

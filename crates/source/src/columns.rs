@@ -1,11 +1,27 @@
 //! The columns of a mirror. They have no defaults or constraints, which PostgreSQL has already applied.
 
-use silt_core::catalog::{OriginColumn, OriginTable};
-use silt_core::{Column, ColumnId, ColumnType, Result, Schema, Value};
-use silt_log::Alteration;
+use silt_core::catalog::{OriginColumn, OriginTable, SourceOptions};
+use silt_core::{Column, ColumnId, ColumnType, RelationName, Result, Schema, Value};
+use silt_log::{Alteration, Ddl};
 use silt_sql::types::{TimeZone, input};
+use silt_txn::workspace::Workspace;
 
 use crate::postgres::describe::{FoundTable, quoted_name};
+
+pub(crate) async fn create_mirror(
+    workspace: &mut Workspace,
+    table: &OriginTable,
+    options: &SourceOptions,
+) -> Result<()> {
+    let create = Ddl::CreateTable {
+        name: RelationName::new(&options.schema, &table.name),
+        schema: schema_of(table, options.shard_column.as_deref()),
+        tablets: None,
+        if_not_exists: false,
+        alias: workspace.writes().next_alias(),
+    };
+    workspace.push_ddl(create).await.map(drop).map_err(|error| error.context(format!("table {}", quoted_name(table))))
+}
 
 /// A `shard_column` comes first, and leads the key.
 pub(crate) fn schema_of(table: &OriginTable, shard_column: Option<&str>) -> Schema {

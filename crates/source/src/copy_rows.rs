@@ -84,7 +84,7 @@ impl<R: RangeReader> RowCopy<R> {
         let mut targets = Vec::new();
         for TableToCopy { place, found } in self.tables {
             let known = &run.source.tables[place];
-            let table = table_in(transaction.workspace(), known.copy.unwrap_or(known.mirror)).await?;
+            let table = table_in(transaction.workspace(), known.target()).await?;
             targets.push(CopyTargetTable { origin: found.table, table, is_in_pieces: in_pieces.contains(&place) });
         }
         let transaction = Mutex::new(transaction);

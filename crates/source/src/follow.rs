@@ -14,6 +14,7 @@ use silt_txn::Transaction;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::apply::ChangeApplier;
+use crate::changes::SentChange;
 use crate::look::{CatalogLook, CatalogWatch};
 use crate::postgres::connection::{OriginConnection, position_text};
 use crate::postgres::describe::{FoundTable, quoted_name};
@@ -204,7 +205,9 @@ impl<'a> SlotFollower<'a> {
             StreamEvent::Row { oid, old, new } => {
                 self.last_root = None;
                 match self.tables.get(&oid) {
-                    Some(table) if table.is_described => self.applier.change(table.place, old, new, bytes).await?,
+                    Some(table) if table.is_described => {
+                        self.applier.change(table.place, SentChange::new(old, new), bytes).await?
+                    }
                     Some(table) => return Err(self.stale(vec![(table.place, "has rows that lack its latest columns")])),
                     None => {}
                 }

@@ -7,7 +7,7 @@
 //!           └──────── a table has changed in a way that its log does not tell, so it is copied again
 //! ```
 //!
-//! `mysql` does the same from a binary log, and shares all that writes to Silt.
+//! `mysql` does the same from a binary log, and `kafka` from Debezium's records. They share all that writes to Silt.
 //!
 //! An error of the kind `Invalid` stops a source until it is altered. After any other, it starts again from its committed position.
 
@@ -19,6 +19,7 @@ mod copy;
 mod copy_rows;
 mod follow;
 mod install;
+mod kafka;
 mod look;
 mod manage;
 mod mysql;
@@ -31,6 +32,7 @@ mod task;
 mod tls;
 mod verdict;
 
-pub use self::manage::{NewSource, OriginName, add_table, create_source, reconnect};
+pub use self::kafka::table_of_topic;
+pub use self::manage::{NewSource, OriginName, add_table, add_topics, create_source, reconnect};
 pub use self::node::AlterTable;
 pub use self::task::serve;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_core::catalog::{DatabaseSource, SourceOptions, SourceServer};
+use silt_core::catalog::{DatabaseSource, SourceKind, SourceOptions, SourceServer};
 use silt_core::error::SqlState;
 use silt_core::{Error, RelationName, Result};
 use silt_host::sealing::SealingKeys;
@@ -11,11 +11,11 @@ use silt_log::ddl::{SourceAlteration, SourceDdl};
 use silt_txn::workspace::Workspace;
 
 use crate::address::OriginAddress;
-use crate::columns::schema_of;
+use crate::columns::create_mirror;
 use crate::postgres::connection::OriginConnection;
-use crate::postgres::describe::{FoundTable, describe, quoted_name};
+use crate::postgres::describe::{FoundTable, describe};
 use crate::postgres::inspect;
-use crate::{mysql, shards};
+use crate::{kafka, mysql, shards};
 
 const CANNOT_CONNECT: SqlState = SqlState(*b"08001");
 
@@ -25,28 +25,29 @@ pub type OriginName = [String; 2];
 pub struct NewSource {
     pub name: String,
     pub url: String,
-    pub is_mysql: bool,
+    pub kind: SourceKind,
     /// There are none if it is for all tables.
     pub tables: Vec<OriginName>,
+    pub topics: Vec<String>,
     pub options: SourceOptions,
 }
 
-/// Adds the source and its tables to the transaction.
-pub async fn create_source(workspace: &mut Workspace, new: NewSource) -> Result<()> {
-    let NewSource { name, url, is_mysql, tables, options } = new;
+/// Adds the source and its tables to the transaction. Returns a notice.
+pub async fn create_source(workspace: &mut Workspace, new: NewSource) -> Result<Option<String>> {
+    let NewSource { name, url, kind, tables, topics, options } = new;
     SourceDdl::check_free(&*workspace.fresh_catalog().await?, &name)?;
-    let address = OriginAddress::parse(&url)?;
-    if address.is_mysql() != is_mysql {
+    let address = OriginAddress::parse(&url, kind)?;
+    if address.kind() != kind {
         return Err(Error::invalid(SqlState::INVALID_PARAMETER, "the source's URL is for another kind of server"));
     }
     let names = (!options.is_all_tables).then(|| tables.into_iter().map(|table| address.qualified(table)).collect());
-    let inspected = if is_mysql {
-        mysql::inspect(&address, names).await
-    } else {
-        inspect_postgres(&address, names, &options).await
+    let inspected = match kind {
+        SourceKind::Postgres => inspect_postgres(&address, names, &options).await,
+        SourceKind::Mysql => mysql::inspect(&address, names).await,
+        SourceKind::Kafka => kafka::identify(&address).await.map(|identity| (identity, Vec::new(), Vec::new())),
     };
     let (identity, mut obstacles, found) = inspected.map_err(for_client)?;
-    if found.is_empty() && obstacles.is_empty() {
+    if found.is_empty() && obstacles.is_empty() && kind != SourceKind::Kafka {
         obstacles.push("the database has no tables: check its name".into());
     }
     refuse_any(obstacles, &found).map_err(|error| error.context(format!("cannot create source \"{name}\"")))?;
@@ -54,30 +55,51 @@ pub async fn create_source(workspace: &mut Workspace, new: NewSource) -> Result<
     let publication = format!("silt_{:016x}", workspace.resources().host.random.next_u64());
     let create = SourceDdl::Create { name: name.clone(), server, options: options.clone(), publication };
     workspace.push_ddl(Ddl::Source(create)).await?;
-    add_mirrors(workspace, &name, &options, found).await
+    match kind {
+        SourceKind::Kafka => add_topics(workspace, &name, topics).await,
+        _ => add_mirrors(workspace, &name, &options, found).await.map(|()| None),
+    }
 }
 
-pub async fn add_table(workspace: &mut Workspace, source: &DatabaseSource, table: OriginName) -> Result<()> {
+/// Returns a notice.
+pub async fn add_topics(workspace: &mut Workspace, source: &str, topics: Vec<String>) -> Result<Option<String>> {
+    let source = SourceDdl::find(&*workspace.fresh_catalog().await?, source, false)?.clone();
+    let address = OriginAddress::unseal(&source.server, &keys_of(workspace)).map_err(for_client)?;
+    Box::pin(kafka::add_topics(workspace, &source, &address, topics)).await.map_err(for_client)
+}
+
+/// Returns a notice.
+pub async fn add_table(
+    workspace: &mut Workspace,
+    source: &DatabaseSource,
+    table: OriginName,
+) -> Result<Option<String>> {
+    if source.kind() == SourceKind::Kafka {
+        return add_topics(workspace, &source.name, vec![kafka::topic_of_table(source, table)]).await;
+    }
     let address = OriginAddress::unseal(&source.server, &keys_of(workspace)).map_err(for_client)?;
     let names = vec![address.qualified(table)];
     let find = async {
-        match address.is_mysql() {
+        match address.kind() == SourceKind::Mysql {
             true => mysql::inspect(&address, Some(names)).await.map(|(_, obstacles, found)| (obstacles, found)),
             false => Ok((Vec::new(), find(&mut OriginConnection::for_sql(&address).await?, &names).await?)),
         }
     };
     let (obstacles, found) = find.await.map_err(for_client)?;
     refuse_any(obstacles, &found).map_err(|error| error.context("cannot add the table"))?;
-    add_mirrors(workspace, &source.name, &source.options, found).await
+    add_mirrors(workspace, &source.name, &source.options, found).await.map(|()| None)
 }
 
 /// Checks a new URL for a source, and returns it as the catalog is to keep it.
-pub async fn reconnect(workspace: &mut Workspace, url: &str) -> Result<SourceServer> {
-    let address = OriginAddress::parse(url)?;
+pub async fn reconnect(workspace: &mut Workspace, kind: SourceKind, url: &str) -> Result<SourceServer> {
+    let address = OriginAddress::parse(url, kind)?;
     let identify = async {
-        match address.is_mysql() {
-            true => mysql::inspect(&address, Some(Vec::new())).await.map(|(identity, ..)| identity),
-            false => Ok(inspect::identify(&mut OriginConnection::for_replication(&address).await?).await?.identity),
+        match address.kind() {
+            SourceKind::Kafka => kafka::identify(&address).await,
+            SourceKind::Mysql => mysql::inspect(&address, Some(Vec::new())).await.map(|(identity, ..)| identity),
+            SourceKind::Postgres => {
+                Ok(inspect::identify(&mut OriginConnection::for_replication(&address).await?).await?.identity)
+            }
         }
     };
     let identity = identify.await.map_err(for_client)?;
@@ -142,15 +164,7 @@ async fn add_mirrors(
             (Some(shard_column), Some(mirror)) if is_shared(mirror.id) => {
                 drop(shards::additions(mirror, &table, shard_column)?)
             }
-            (shard_column, _) => {
-                let (schema, alias) = (schema_of(&table, shard_column.as_deref()), workspace.writes().next_alias());
-                let create =
-                    Ddl::CreateTable { name: name.clone(), schema, tablets: None, if_not_exists: false, alias };
-                workspace
-                    .push_ddl(create)
-                    .await
-                    .map_err(|error| error.context(format!("table {}", quoted_name(&table))))?;
-            }
+            _ => create_mirror(workspace, &table, options).await?,
         }
         tables.push((Arc::new(table), name));
     }

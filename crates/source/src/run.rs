@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::access::RoleId;
-use silt_core::catalog::{DatabaseSource, OriginTable, SourceState, Table, TaskClaim};
+use silt_core::catalog::{DatabaseSource, OriginTable, SourceKind, SourceState, Table, TaskClaim};
 use silt_core::error::{ErrorKind, SqlState};
 use silt_core::{Error, Result, TableId, UnixMillis};
 use silt_log::ddl::{SourceDdl, SourceEvent};
@@ -53,6 +53,12 @@ impl From<Error> for SourceSetback {
 /// An error that stops the source until it is altered.
 pub(crate) fn cannot_follow(why: impl ToString) -> Error {
     Error::invalid(SqlState::DATA_EXCEPTION, why)
+}
+
+/// Whether another run would only meet the same error. A lost claim, and a node that is short of room, may pass.
+pub(crate) fn is_lasting(error: &Error) -> bool {
+    let passing = |code: SqlState| matches!(&code.0[..2], b"53" | b"55" | b"57" | b"58");
+    matches!(error.kind, ErrorKind::Invalid(code) if !passing(code))
 }
 
 pub(crate) async fn table_in(workspace: &mut Workspace, id: TableId) -> Result<Arc<Table>> {
@@ -118,6 +124,11 @@ impl SourceRun {
         self.set_position(&mut transaction, position);
         transaction.commit().await?;
         self.position = position;
+        self.reread().await
+    }
+
+    /// Forgets whatever a transaction that was not committed has done to `source`.
+    pub async fn reread(&mut self) -> Result<()> {
         let catalog = self.node.log().snapshot().await?.catalog;
         catalog.tasks.check(self.claim)?;
         self.source = catalog.sources.by_task[&self.claim.task].clone();
@@ -151,7 +162,11 @@ impl SourceRun {
     }
 
     pub fn position_text(&self) -> String {
-        if self.source.is_mysql() { self.position.to_string() } else { position_text(self.position) }
+        if self.source.kind() == SourceKind::Postgres {
+            position_text(self.position)
+        } else {
+            self.position.to_string()
+        }
     }
 
     /// The event makes some tables need a copy.
@@ -187,6 +202,15 @@ impl SourceRun {
 
     pub fn address(&self) -> Result<OriginAddress> {
         OriginAddress::unseal(&self.source.server, &self.node.keys)
+    }
+
+    pub fn check_identity(&self, identity: &str) -> Result<()> {
+        match &self.source.server.identity {
+            known if known == identity => Ok(()),
+            known => Err(cannot_follow(format!(
+                "its URL led to {known}, and now leads to {identity}: if that is meant, give it again by ALTER SOURCE … CONNECTION"
+            ))),
+        }
     }
 
     pub fn slots(&self) -> RunSlots {

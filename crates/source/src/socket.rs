@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use socket2::{SockRef, TcpKeepalive};
@@ -76,6 +76,17 @@ impl OriginSocket {
     pub async fn send(&mut self, bytes: &[u8]) -> Result<()> {
         self.stream.write_all(bytes).await.map_err(broken)?;
         self.stream.flush().await.map_err(broken)
+    }
+
+    /// Waits for so many bytes, and takes them.
+    pub async fn take(&mut self, count: usize) -> Result<Bytes> {
+        if self.received.len() < count {
+            self.received.reserve(count + MAX_READ_BYTES.min(2 * count));
+        }
+        while self.received.len() < count {
+            self.fill().await?;
+        }
+        Ok(self.received.split_to(count).freeze())
     }
 
     /// Waits until more has arrived. Nothing is lost if this is cancelled.

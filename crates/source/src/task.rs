@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use silt_core::catalog::{SourceState, TaskClaim};
-use silt_core::error::{ErrorKind, SqlState};
+use silt_core::catalog::{SourceKind, SourceState, TaskClaim};
 use silt_core::{Error, Result};
 use silt_host::sealing::SealingKeys;
 use silt_log::ddl::{SourceDdl, SourceEvent};
@@ -15,12 +14,12 @@ use silt_txn::TransactionManager;
 
 use crate::copy::copy;
 use crate::follow::follow;
-use crate::mysql;
 use crate::node::{AlterTable, SourceNode};
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::inspect::{ServerIdentity, identify};
 use crate::postgres::slot;
-use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
+use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow, is_lasting};
+use crate::{kafka, mysql};
 
 /// Lets this query node run sources. It must keep polling what this returns.
 pub fn serve(
@@ -50,8 +49,15 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
         SourceState::Dropping => return clean_up(&mut run, owns_slot).await,
         SourceState::Failed => {}
         _ if !owns_slot => {
-            let why = "this cluster is a copy of another, which may still use the slot. ALTER SOURCE … RESUME makes a new slot, \
-                       and copies the tables again";
+            let why = match run.source.kind() {
+                SourceKind::Kafka => {
+                    "this cluster is a copy of another. ALTER SOURCE … RESUME goes on from its own offsets"
+                }
+                _ => {
+                    "this cluster is a copy of another, which may still use the slot. ALTER SOURCE … RESUME makes a new slot, \
+                     and copies the tables again"
+                }
+            };
             run.report(SourceState::Paused, Some(why.into())).await?;
         }
         SourceState::Paused => run.report(SourceState::Paused, None).await?,
@@ -69,12 +75,6 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
     std::future::pending().await
 }
 
-/// Whether another run would only meet the same error. A lost claim, and a node that is short of room, may pass.
-fn is_lasting(error: &Error) -> bool {
-    let passing = |code: SqlState| matches!(&code.0[..2], b"53" | b"55" | b"57" | b"58");
-    matches!(error.kind, ErrorKind::Invalid(code) if !passing(code))
-}
-
 async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
     let place = match run.position {
         0 => "before its copy was in".to_owned(),
@@ -82,20 +82,26 @@ async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
     };
     let remedy = "Put that right, and run ALTER SOURCE with RESUME, or with RECOPY TABLE to skip a table's changes so far. \
                   With DROP TABLE, the source goes on without that table.";
-    let message = format!("stopped {place}: {error}. {remedy}");
+    let message = match run.source.kind() {
+        // Its errors have their own offsets and remedies.
+        SourceKind::Kafka => format!("stopped: {error}"),
+        _ => format!("stopped {place}: {error}. {remedy}"),
+    };
     tracing::error!(source = run.source.name, "a source has {message}");
     run.report(SourceState::Failed, Some(message)).await
 }
 
 async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
     loop {
-        let outcome = if run.source.is_mysql() {
-            mysql::mirror(run).boxed().await
-        } else {
-            let (stream, timeline) = connect(run).await?;
-            match run.source.needs_copy() {
-                true => copy(run, stream, timeline).boxed().await,
-                false => follow(run, stream).boxed().await.map(|never| match never {}),
+        let outcome = match run.source.kind() {
+            SourceKind::Kafka => kafka::mirror(run).boxed().await.map_err(SourceSetback::Error),
+            SourceKind::Mysql => mysql::mirror(run).boxed().await,
+            SourceKind::Postgres => {
+                let (stream, timeline) = connect(run).await?;
+                match run.source.needs_copy() {
+                    true => copy(run, stream, timeline).boxed().await,
+                    false => follow(run, stream).boxed().await.map(|never| match never {}),
+                }
             }
         };
         match outcome {
@@ -115,12 +121,7 @@ async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
 async fn connect(run: &mut SourceRun) -> Result<(OriginConnection, String)> {
     let mut origin = OriginConnection::for_replication(&run.address()?).await?;
     let ServerIdentity { identity, timeline } = identify(&mut origin).await?;
-    if identity != run.source.server.identity {
-        let known = &run.source.server.identity;
-        return Err(cannot_follow(format!(
-            "its URL led to {known}, and now leads to {identity}: if that is meant, give it again by ALTER SOURCE … CONNECTION"
-        )));
-    }
+    run.check_identity(&identity)?;
     run.check_harmless(&mut origin).await?;
     if let Some(known) = run.source.slot.clone() {
         let flaw = match known.timeline == timeline {
@@ -141,7 +142,10 @@ async fn clean_up(run: &mut SourceRun, owns_slot: bool) -> Result<()> {
         run.slots().clear(origin, "").await?;
         origin.execute(&format!("DROP PUBLICATION IF EXISTS {}", run.source.publication)).await
     };
-    if owns_slot && let Err(error) = remove.await {
+    if owns_slot
+        && run.source.kind() == SourceKind::Postgres
+        && let Err(error) = remove.await
+    {
         let error = error.context("its slot is not dropped yet");
         run.report(SourceState::Dropping, Some(error.message.clone())).await?;
         return Err(error);

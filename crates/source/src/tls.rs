@@ -50,7 +50,11 @@ impl TlsOptions {
             ("sslrootcert", _) => self.authorities = Some(value.into()),
             ("sslcert", _) => self.certificate = Some(value.into()),
             ("sslkey", _) => self.key = Some(value.into()),
-            _ => return Err("can have no option but sslmode, sslrootcert, sslcert and sslkey"),
+            _ => {
+                return Err(
+                    "can have no option but sslmode, sslrootcert, sslcert and sslkey, and for Kafka sasl_mechanism",
+                );
+            }
         }
         Ok(())
     }
@@ -73,6 +77,10 @@ impl TlsOptions {
         } else {
             Err(Error::retry("the server has no TLS, which this sslmode needs"))
         }
+    }
+
+    pub fn is_given(&self) -> bool {
+        self.mode.is_some() || self.trusts_system || self.authorities.is_some() || self.certificate.is_some()
     }
 
     pub fn mode(&self) -> TlsMode {

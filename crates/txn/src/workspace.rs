@@ -43,6 +43,8 @@ pub struct Workspace {
     pub login: Option<Login>,
     /// The run of a cluster task that it belongs to.
     pub claim: Option<TaskClaim>,
+    /// What the commit [sets](Op::SetOffsets) for the task that it has claimed.
+    pub offsets: Vec<(String, u64)>,
     /// The privileges that its writes have needed. The log checks them again at the commit.
     needs: BTreeMap<TableId, Privileges>,
     /// The committed tables whose rows its statements have read, each as it was at the first such read, with its LSN.
@@ -102,6 +104,7 @@ impl Workspace {
             role,
             login: None,
             claim: None,
+            offsets: Vec::new(),
             needs: BTreeMap::new(),
             tables_read: BTreeMap::new(),
             search_path: SearchPath::default(),
@@ -199,6 +202,9 @@ impl Workspace {
         role.into_iter()
             .chain(self.login.map(|login| Op::CheckLogin { login, role: self.role }))
             .chain(self.claim.map(Op::CheckClaim))
+            .chain(
+                self.claim.filter(|_| !self.offsets.is_empty()).map(|it| Op::SetOffsets(it.task, self.offsets.clone())),
+            )
             .collect()
     }
 

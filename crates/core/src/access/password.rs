@@ -29,8 +29,21 @@ pub struct Verifier {
 /// word `PASSWORD` before a string, or anywhere after the word `ROLE` or `USER` in a `CREATE` or `ALTER`, and for the URL of a source.
 pub fn before_password(sql: &str) -> Option<&str> {
     let lower = sql.to_ascii_lowercase();
-    let url_ends = ["postgres://", "postgresql://", "mysql://"].map(|scheme| Some(lower.find(scheme)? + scheme.len()));
-    url_ends.into_iter().chain([end_of_keyword(&lower)]).flatten().min().map(|end| &sql[..end])
+    let url_ends =
+        ["postgres://", "postgresql://", "mysql://", "kafka://"].map(|scheme| Some(lower.find(scheme)? + scheme.len()));
+    url_ends
+        .into_iter()
+        .chain([end_of_keyword(&lower), start_of_bare_login(&lower)])
+        .flatten()
+        .min()
+        .map(|end| &sql[..end])
+}
+
+/// Kafka's address needs no scheme unless it has a login, so a user may leave it out.
+fn start_of_bare_login(lower: &str) -> Option<usize> {
+    let (before, _) = lower.rsplit_once('@')?;
+    let (words, _) = before.split_once('\'')?;
+    ["kafka", "connection"].iter().any(|word| words.trim_end().ends_with(word)).then_some(words.len() + 1)
 }
 
 fn end_of_keyword(lower: &str) -> Option<usize> {
@@ -53,6 +66,7 @@ mod tests {
         assert_eq!(before_password("CREAT USER a Password 'x'"), Some("CREAT USER a Password"));
         assert_eq!(before_password("é; alter role a password /* */ x"), Some("é; alter role a password"));
         assert_eq!(before_password("CREAT SOURCE s 'postgres://a:b@c'"), Some("CREAT SOURCE s 'postgres://"));
+        assert_eq!(before_password("CREATE SOURCE s FROM KAFKA 'a:b@c'"), Some("CREATE SOURCE s FROM KAFKA '"));
         assert_eq!(before_password("SELECT password FROM users"), None);
     }
 }

@@ -49,7 +49,8 @@ pub use self::rules::Rules;
 pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::source::{
     DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginPartition, OriginTable,
-    SourceEdit, SourceOptions, SourceServer, SourceSlot, SourceState,
+    OriginTopic, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
+    TopicBackfill,
 };
 pub use self::tablet::{FoldScope, Job, JobOutput, Split, Tablet};
 use crate::access::Access;

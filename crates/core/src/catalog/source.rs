@@ -1,6 +1,7 @@
 //! Other databases that the cluster mirrors, each by a [cluster task](super::ClusterTask).
 //!
 //! A source's position is not here. It is committed with the rows, as the sequence of [`DatabaseSource::position_name`].
+//! So are the offsets in Kafka's partitions.
 
 use std::sync::Arc;
 
@@ -34,6 +35,15 @@ pub struct DatabaseSource {
     pub rows_copied: u64,
     /// If it is held up or has stopped, the time up to which it has the origin's commits.
     pub current_at: Option<UnixMillis>,
+    /// Topics whose tables are to be made once a record tells their columns.
+    pub awaited_topics: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceKind {
+    Postgres,
+    Mysql,
+    Kafka,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +64,8 @@ pub struct SourceOptions {
     pub shard_column: Option<String>,
     pub is_all_tables: bool,
     pub allows_unlimited_wal: bool,
+    /// Whether records with no schema have their decimals in base 64, and not in digits, if the user has said.
+    pub has_binary_decimals: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +90,8 @@ pub enum MirrorState {
     Following,
     /// It has the rows of the source's position, but can be brought further only by a new copy.
     Stale,
+    /// It can be read, and is taking in the records that its topic already had.
+    CatchingUp,
 }
 
 /// A table of PostgreSQL, with all by which DDL can be told afterwards.
@@ -100,6 +114,34 @@ pub struct OriginTable {
     pub partitions: Vec<OriginPartition>,
     /// It changes when the publication is altered, and when the table leaves it, even to come back. Empty if it is not published.
     pub publication_version: String,
+    /// Its name is empty unless the source is Kafka.
+    pub topic: OriginTopic,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OriginTopic {
+    pub name: String,
+    /// It tells the topic from a later one of its name.
+    pub id: String,
+    /// A `TRUNCATE` has undone whatever Debezium wrote before this time.
+    pub truncated_at_micros: Option<i64>,
+    pub skipped: Vec<SkippedRecords>,
+    pub backfills: Vec<TopicBackfill>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SkippedRecords {
+    pub partition: i32,
+    pub first: i64,
+    pub last: i64,
+}
+
+/// The value of a column in the records that are older than it. Another partition may still have some.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TopicBackfill {
+    pub column: usize,
+    pub text: String,
+    pub added_by_micros: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,6 +197,20 @@ pub enum SourceEdit {
     HideShard(TableId, String),
 }
 
+impl SourceKind {
+    pub fn of_url(url: &str) -> Self {
+        [Self::Mysql, Self::Kafka].into_iter().find(|kind| url.starts_with(kind.name())).unwrap_or(Self::Postgres)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Postgres => "postgres",
+            Self::Mysql => "mysql",
+            Self::Kafka => "kafka",
+        }
+    }
+}
+
 impl DatabaseSource {
     /// No client can give a name that begins so.
     pub const POSITION_PREFIX: &str = "\0task ";
@@ -164,8 +220,8 @@ impl DatabaseSource {
         format!("{}{} {}", Self::POSITION_PREFIX, self.task.0, self.abandoned_slots)
     }
 
-    pub fn is_mysql(&self) -> bool {
-        self.server.url.starts_with("mysql:")
+    pub fn kind(&self) -> SourceKind {
+        SourceKind::of_url(&self.server.url)
     }
 
     pub fn needs_copy(&self) -> bool {
@@ -194,8 +250,13 @@ impl DatabaseSource {
 }
 
 impl MirroredTable {
+    /// The table that its rows go to.
+    pub fn target(&self) -> TableId {
+        self.copy.unwrap_or(self.mirror)
+    }
+
     pub fn make_stale(&mut self) {
-        if self.state == MirrorState::Following {
+        if self.state != MirrorState::Uncopied {
             self.state = MirrorState::Stale;
         }
     }

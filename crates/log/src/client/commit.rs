@@ -114,7 +114,7 @@ impl GroupCommitter {
         let may_wait = |op: &Op| match op {
             Op::Write(batch) => blocked_until.contains_key(&batch.table),
             Op::Staged { .. } => true,
-            Op::CheckLogin { .. } | Op::CheckClaim(_) | Op::Expect(_) => false,
+            Op::CheckLogin { .. } | Op::CheckClaim(_) | Op::SetOffsets(..) | Op::Expect(_) => false,
             Op::Ddl(_) | Op::Rekey(_) | Op::ActAs { .. } | Op::UsedValues { .. } | Op::Load(_) => false,
         };
         transaction.lock.is_none() && !transaction.ops.iter().any(may_wait)

@@ -56,7 +56,7 @@ pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{GetCatalog, GetCheckpointState, GetReports, GetSources, IsResend, SnapshotPurpose};
+use crate::messages::{GetCatalog, GetCheckpointState, GetOffsets, GetReports, GetSources, IsResend, SnapshotPurpose};
 use crate::{
     Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, RenewLease, Report, Reports, Snapshot,
     SourcePosition, VacuumTable,
@@ -203,6 +203,11 @@ impl LogClient {
     /// The same, and how far a restore from the bucket would have each.
     pub async fn source_progress(&self) -> Result<Vec<crate::SourceProgress>> {
         self.link().ask(&GetSources).await
+    }
+
+    /// What a task has committed by [`Op::SetOffsets`](crate::Op::SetOffsets).
+    pub async fn offsets(&self, task: silt_core::ClusterTaskId) -> Result<Vec<(String, u64)>> {
+        self.link().ask(&GetOffsets(task)).await
     }
 
     /// Whether the source had committed this sequence before the call.

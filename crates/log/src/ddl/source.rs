@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{RoleId, denied};
 use silt_core::catalog::{
     COPIES_SCHEMA, Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, MirrorState, MirroredTable,
-    OriginTable, SourceEdit, SourceOptions, SourceServer, SourceSlot, SourceState,
+    OriginTable, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
 };
 use silt_core::error::SqlState;
 use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, TableId, UnixMillis};
@@ -48,6 +48,11 @@ pub enum SourceAlteration {
     DropTable(RelationName),
     Recopy(RelationName),
     Connect(SourceServer),
+    AwaitTopic {
+        topic: String,
+        is_awaited: bool,
+    },
+    Skip(RelationName, SkippedRecords),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +76,8 @@ pub enum SourceEvent {
     /// The source is a shard, and is about to commit its first copy of these tables in pieces.
     ShardHidden(Vec<usize>),
     Timeline(String),
+    /// These tables are about to take in their topics from the beginning.
+    CatchUpBegun(Vec<usize>),
 }
 
 impl SourceDdl {
@@ -128,6 +135,7 @@ impl SourceDdl {
                     error: None,
                     rows_copied: 0,
                     current_at: None,
+                    awaited_topics: Vec::new(),
                 };
                 SourceDraft { catalog, source, edits: vec![Edit::Task(catalog.tasks.create(Self::TASK_KIND)?)] }.put()
             }
@@ -216,7 +224,10 @@ impl SourceDraft<'_> {
                 if source.epoch != self.catalog.epoch {
                     source.epoch = self.catalog.epoch;
                     source.publication = format!("silt_{:016x}_{}", source.epoch.0, source.task.0);
-                    source.abandon_slot();
+                    // Kafka keeps nothing for a reader, so two clusters can go on from the same offsets.
+                    if source.kind() != SourceKind::Kafka {
+                        source.abandon_slot();
+                    }
                 }
             }
             SourceAlteration::AddTables(tables) => {
@@ -225,6 +236,10 @@ impl SourceDraft<'_> {
                     let mirror = super::table(self.catalog, name)?.id;
                     if !mirrors.insert(mirror) {
                         return Err(super::naming::already_exists(name));
+                    }
+                    if self.source.kind() == SourceKind::Kafka {
+                        self.check_adoption(mirror, origin)?;
+                        self.source.awaited_topics.retain(|topic| *topic != origin.topic.name);
                     }
                     let state = MirrorState::Uncopied;
                     self.source.tables.push(MirroredTable { origin: origin.clone(), mirror, state, copy: None });
@@ -243,8 +258,31 @@ impl SourceDraft<'_> {
                 }
                 self.source.server = server.clone();
             }
+            SourceAlteration::AwaitTopic { topic, is_awaited } => {
+                self.source.awaited_topics.retain(|other| other != topic);
+                self.source.awaited_topics.extend(is_awaited.then(|| topic.clone()));
+            }
+            SourceAlteration::Skip(mirror, records) => {
+                Arc::make_mut(&mut self.table_at(self.place_of(mirror)?)?.origin).topic.skipped.push(*records)
+            }
         }
         Ok(self.put())
+    }
+
+    /// A topic may feed a table that was there before, which another may have altered or begun to feed just now.
+    fn check_adoption(&self, mirror: TableId, origin: &OriginTable) -> Result<()> {
+        let shard_column = &self.source.options.shard_column;
+        let is_fellow_shard =
+            |other: &DatabaseSource| shard_column.is_some() && other.options.shard_column == *shard_column;
+        if !self.catalog.sources.feeding(mirror).is_none_or(is_fellow_shard) {
+            return self.catalog.check_not_fed(mirror, None);
+        }
+        let mirror = &self.catalog.tables[&mirror];
+        let names = mirror.schema.columns.iter().map(|column| &column.name);
+        if shard_column.is_none() && !names.eq(origin.columns.iter().map(|column| &column.name)) {
+            return Err(Error::retry(format!("{} was altered meanwhile", mirror.name)));
+        }
+        Ok(())
     }
 
     fn note(mut self, event: &SourceEvent) -> Result<Vec<Edit>> {
@@ -263,6 +301,11 @@ impl SourceDraft<'_> {
             SourceEvent::SlotAbandoned => self.source.abandon_slot(),
             SourceEvent::Stale(places) => {
                 places.iter().try_for_each(|&place| self.table_at(place).map(MirroredTable::make_stale))?;
+            }
+            SourceEvent::CatchUpBegun(places) => {
+                for &place in places {
+                    self.table_at(place)?.state = MirrorState::CatchingUp;
+                }
             }
             SourceEvent::Described(tables) => {
                 for (place, origin) in tables {

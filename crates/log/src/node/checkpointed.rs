@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use imbl::OrdMap;
 use silt_core::Lsn;
 
+use crate::state_machine::OFFSET_PREFIX;
 use crate::{SourceProgress, StateMachine};
 
 /// Marks follow checkpoints closely. One that names an older checkpoint than these is passed over.
@@ -55,7 +56,7 @@ impl CheckpointedSequences {
             sequence,
             checkpointed_sequence: self.of(name).min(sequence),
         };
-        state.sequences().iter().map(progress).collect()
+        state.sequences().iter().filter(|(name, _)| !name.starts_with(OFFSET_PREFIX)).map(progress).collect()
     }
 
     fn of(&self, name: &str) -> u64 {

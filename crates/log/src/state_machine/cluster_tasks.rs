@@ -85,6 +85,23 @@ mod tests {
     }
 
     #[test]
+    fn offsets_are_set_only_by_a_commit_that_is_carried_out() {
+        let mut log = TaskScript::with_a_task();
+        log.assign("a");
+        let [former, claim] = [(); 2].map(|()| log.claim("a", "a").unwrap());
+        let mut set = |claim, sequence, offset| {
+            let source = Some(SourcePosition { name: "feed".into(), sequence, previous: None });
+            let ops = [Op::CheckClaim(claim), Op::SetOffsets(TASK, vec![("p".into(), offset)])];
+            drop(log.0.commit(CommitRequest { source, ..CommitRequest::of(ops) }));
+            log.0.offsets_of(TASK).pop().map(|(_, offset)| offset)
+        };
+        assert_eq!(set(claim, 1, 7), Some(7));
+        assert_eq!(set(claim, 1, 8), Some(7));
+        assert_eq!(set(former, 2, 9), Some(7));
+        assert_eq!(set(claim, 2, 0), None);
+    }
+
+    #[test]
     fn a_move_a_new_run_and_the_end_each_shut_out_the_run_before() {
         let mut log = TaskScript::with_a_task();
         log.assign("a");

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{AccessEdit, RoleId, role_and_source_name};
-use silt_core::catalog::{Catalog, Edit};
+use silt_core::catalog::{Catalog, Edit, SourceEdit};
 use silt_core::change::KeyHashes;
 use silt_core::error::SqlState;
 use silt_core::{ClusterTaskId, ColumnDefault, Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
@@ -198,6 +198,7 @@ impl StateMachine {
                 }
                 &Op::CheckLogin { login, role } => self.catalog.access.check_login(login, role)?,
                 Op::CheckClaim(_) => {}
+                Op::SetOffsets(task, offsets) => self.check_room_for_offsets(*task, offsets)?,
                 Op::Ddl(ddl) => {
                     if let Ddl::Adopt(adoption) = &**ddl {
                         adoption.check_kept(&self.catalog)?;
@@ -278,6 +279,11 @@ impl StateMachine {
         if let Some(source) = &commit.source {
             self.advance_source(source);
         }
+        for op in &commit.ops {
+            if let Op::SetOffsets(task, offsets) = op {
+                self.set_offsets(*task, offsets);
+            }
+        }
         let mut batch_headers = commit.batch_headers();
         for decision in plan.decisions {
             match &decision {
@@ -300,6 +306,7 @@ impl StateMachine {
                     self.recent.note_every_key(lsn, *table)
                 }
                 Decision::Edit(Edit::DropTable { table }) => self.recent.drop_table(*table),
+                Decision::Edit(Edit::Source(SourceEdit::Remove(task))) => self.drop_offsets_of(*task),
                 Decision::Edit(Edit::Access(AccessEdit::DropRole(role))) if commit.is_bounded => {
                     self.drop_sources_of(*role)
                 }

@@ -43,6 +43,7 @@ pub(crate) use self::commit::Staging;
 pub use self::load::check_unchanged;
 use self::recent::RecentWrites;
 use self::replies::Replies;
+pub(crate) use self::sources::OFFSET_PREFIX;
 use self::sources::SourceShares;
 use self::steady_clock::SteadyClock;
 pub(crate) use self::steady_clock::Tenure;

@@ -401,7 +401,7 @@ impl RowSource {
                 position,
                 role,
                 saved,
-                if source.is_mysql() { "mysql" } else { "postgres" },
+                source.kind().name(),
                 source.shown_state(),
                 source.error.as_deref(),
                 told.lag_seconds(now_micros),

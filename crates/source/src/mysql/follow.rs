@@ -18,6 +18,7 @@ use super::describe::{executed, identity, lacks};
 use super::gtids::GtidSet;
 use super::values::LoggedType;
 use crate::apply::ChangeApplier;
+use crate::changes::SentChange;
 use crate::install::install;
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
 
@@ -214,7 +215,7 @@ impl BinlogFollower<'_> {
                     let bytes_before = rows.0.len();
                     let [old, new] = [has_old, has_new]
                         .map(|has| has.then(|| binlog::next_row(&mut rows, types, &origin)).transpose());
-                    self.applier.change(*place, old?, new?, bytes_before - rows.0.len()).await?;
+                    self.applier.change(*place, SentChange::new(old?, new?), bytes_before - rows.0.len()).await?;
                 }
             }
             BinlogEvent::UnreadableRows { table } if let Some((place, _)) = self.mapped.get(&table) => {

@@ -212,5 +212,9 @@ fn column_type(oid: u32, modifier: i32, is_in_key: bool) -> ColumnType {
         (item, _) => item,
     };
     let ty = if ty.is_array { item.array() } else { item };
-    if is_in_key && (ty == ColumnType::Jsonb || !ty.compares_as_stored()) { ColumnType::Text } else { ty }
+    if is_in_key { in_key(ty) } else { ty }
+}
+
+pub(crate) fn in_key(ty: ColumnType) -> ColumnType {
+    if ty == ColumnType::Jsonb || !ty.compares_as_stored() { ColumnType::Text } else { ty }
 }

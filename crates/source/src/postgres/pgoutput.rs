@@ -13,7 +13,15 @@ pub(crate) enum SentValue {
     Null,
     /// A large value that an update has left as it was.
     Unchanged,
+    /// Debezium writes a null for an unchanged array of some types. Only a stored value that is large leaves any doubt.
+    NullOrUnchanged,
     Text(Bytes),
+}
+
+impl SentValue {
+    pub fn needs_old_row(&self) -> bool {
+        matches!(self, Self::Unchanged | Self::NullOrUnchanged)
+    }
 }
 
 pub(crate) type SentRow = Vec<SentValue>;

@@ -67,7 +67,7 @@ fn lifetime(tokens: &mut Tokens) -> Result<Option<Duration>> {
     if tokens.eat("ever") {
         return Ok(None);
     }
-    let count = u64::from(tokens.number()?);
+    let count = u64::from(tokens.number::<u32>()?);
     let units = [("second", 1), ("minute", 60), ("hour", 3600), ("day", 86_400)];
     let unit = units.iter().find(|(unit, _)| tokens.eat_any(&[unit, &format!("{unit}s")]));
     Ok(Some(Duration::from_secs(count * unit.ok_or_else(|| tokens.expected("SECONDS, MINUTES, HOURS or DAYS"))?.1)))

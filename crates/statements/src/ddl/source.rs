@@ -1,12 +1,14 @@
 //! `CREATE SOURCE`, `ALTER SOURCE` and `DROP SOURCE`.
 
-use silt_core::catalog::{Catalog, DatabaseSource, MirrorState, MirroredTable, SourceOptions};
+use silt_core::catalog::{
+    Catalog, DatabaseSource, MirrorState, MirroredTable, SkippedRecords, SourceKind, SourceOptions,
+};
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
 use silt_log::Ddl;
 use silt_log::ddl::{SourceAlteration, SourceDdl};
-use silt_source::{NewSource, OriginName, add_table, create_source, reconnect};
+use silt_source::{NewSource, OriginName, add_table, add_topics, create_source, reconnect, table_of_topic};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::refuse;
 use silt_txn::workspace::Workspace;
@@ -28,6 +30,8 @@ pub(super) enum SourceAction {
     DropTable(WrittenName),
     Recopy(WrittenName),
     Connect(String),
+    AddTopic(String),
+    Skip(WrittenName, SkippedRecords),
 }
 
 pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<SourceRequest>> {
@@ -49,15 +53,24 @@ fn origin_name(written: WrittenName) -> OriginName {
 
 fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
     let name = tokens.name()?;
-    tokens.refuse(&["from kafka"])?;
-    let is_mysql = tokens.eat("from mysql");
-    if !is_mysql && !tokens.eat("from postgres") {
-        return Err(tokens.expected("FROM POSTGRES or FROM MYSQL"));
-    }
-    let mut new =
-        NewSource { name, url: tokens.string()?, is_mysql, tables: Vec::new(), options: SourceOptions::default() };
-    new.options.is_all_tables = tokens.eat("for all tables");
-    if !new.options.is_all_tables {
+    let mut kinds = [SourceKind::Postgres, SourceKind::Mysql, SourceKind::Kafka].into_iter();
+    let kind = kinds.find(|kind| tokens.eat(&format!("from {}", kind.name())));
+    let kind = kind.ok_or_else(|| tokens.expected("FROM POSTGRES, FROM MYSQL or FROM KAFKA"))?;
+    let mut new = NewSource {
+        name,
+        url: tokens.string()?,
+        kind,
+        tables: Vec::new(),
+        topics: Vec::new(),
+        options: SourceOptions::default(),
+    };
+    if kind == SourceKind::Kafka {
+        tokens.expect("topics (")?;
+        new.topics = tokens.list(Tokens::string)?;
+        tokens.expect(") format debezium")?;
+    } else if tokens.eat("for all tables") {
+        new.options.is_all_tables = true;
+    } else {
         tokens.expect("for tables (")?;
         new.tables = tokens.list(|tokens| tokens.relation().map(origin_name))?;
         tokens.expect(")")?;
@@ -70,6 +83,8 @@ fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
             } else if tokens.eat("shard_column =") {
                 new.options.shard_column = Some(tokens.string()?);
                 refuse(new.options.shard_column.as_deref() == Some(""), "a shard_column with no name")?;
+            } else if kind == SourceKind::Kafka {
+                new.options.has_binary_decimals = Some(parse_decimal_mode(tokens)?);
             } else if tokens.eat("unlimited_wal = true") {
                 new.options.allows_unlimited_wal = true;
             } else if !tokens.eat("unlimited_wal = false") {
@@ -80,6 +95,28 @@ fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
         tokens.expect(")")?;
     }
     Ok(SourceRequest::Create { new, schema })
+}
+
+/// Returns whether it is Debezium's `precise`.
+fn parse_decimal_mode(tokens: &mut Tokens) -> Result<bool> {
+    let wrong = tokens.expected("schema = '…', shard_column = '…', or decimal_handling_mode = 'precise' or 'string'");
+    match tokens.eat("decimal_handling_mode =").then(|| tokens.string()).transpose()?.as_deref() {
+        Some("precise") => Ok(true),
+        Some("string") => Ok(false),
+        _ => Err(wrong),
+    }
+}
+
+fn parse_skipped(tokens: &mut Tokens) -> Result<SkippedRecords> {
+    tokens.expect("partition")?;
+    let partition = tokens.number()?;
+    tokens.expect("offset")?;
+    let first = tokens.number()?;
+    let last = if tokens.eat("to") { tokens.number()? } else { first };
+    if last < first || last == i64::MAX {
+        return Err(Error::invalid(SqlState::INVALID_PARAMETER, "that is not a range of offsets"));
+    }
+    Ok(SkippedRecords { partition, first, last })
 }
 
 fn parse_action(tokens: &mut Tokens) -> Result<SourceAction> {
@@ -95,8 +132,14 @@ fn parse_action(tokens: &mut Tokens) -> Result<SourceAction> {
         SourceAction::Recopy(tokens.relation()?)
     } else if tokens.eat("connection") {
         SourceAction::Connect(tokens.string()?)
+    } else if tokens.eat("add topic") {
+        SourceAction::AddTopic(tokens.string()?)
+    } else if tokens.eat("skip table") {
+        SourceAction::Skip(tokens.relation()?, parse_skipped(tokens)?)
     } else {
-        return Err(tokens.expected("PAUSE, RESUME, ADD TABLE, DROP TABLE, RECOPY TABLE or CONNECTION"));
+        return Err(
+            tokens.expected("PAUSE, RESUME, ADD TABLE, ADD TOPIC, DROP TABLE, RECOPY TABLE, SKIP TABLE or CONNECTION")
+        );
     })
 }
 
@@ -109,8 +152,7 @@ pub(super) async fn perform(workspace: &mut Workspace, request: SourceRequest, b
             let place = bindings.settings.search_path.place(&catalog, role, &written)?;
             refuse(place.is_temporary(), "a source of temporary tables")?;
             new.options.schema = place.schema().to_owned();
-            Box::pin(create_source(workspace, new)).await?;
-            Ok(Defined::noting("CREATE SOURCE", None))
+            Ok(Defined::noting("CREATE SOURCE", Box::pin(create_source(workspace, new)).await?))
         }
         SourceRequest::Alter { name, action } => {
             // One that is being dropped may need its password again.
@@ -120,7 +162,7 @@ pub(super) async fn perform(workspace: &mut Workspace, request: SourceRequest, b
         SourceRequest::Drop { name, if_exists, force } => {
             let notice = match SourceDdl::named(&catalog, &name, force).last() {
                 None => Some(format!("source \"{name}\" does not exist, skipping")),
-                Some(source) if !source.is_mysql() && (force || source.epoch != catalog.epoch) => {
+                Some(source) if source.kind() == SourceKind::Postgres && (force || source.epoch != catalog.epoch) => {
                     Some(left_behind(source))
                 }
                 Some(source) => source.tables.iter().find_map(|table| unfinished_copy(&catalog, table)),
@@ -154,19 +196,33 @@ async fn alter(
     source: &DatabaseSource,
     action: SourceAction,
 ) -> Result<Option<String>> {
+    let is_kafka = source.kind() == SourceKind::Kafka;
+    let awaited = |table: &WrittenName| source.awaited_topics.iter().find(|topic| table_of_topic(topic) == table.name);
     let alteration = match action {
-        SourceAction::AddTable(table) => return add_table(workspace, source, origin_name(table)).await.map(|()| None),
+        SourceAction::AddTopic(_) | SourceAction::Skip(..) if !is_kafka => {
+            return Err(Error::unsupported("ADD TOPIC and SKIP TABLE are only for a source from Kafka"));
+        }
+        SourceAction::AddTopic(topic) => return add_topics(workspace, &source.name, vec![topic]).await,
+        SourceAction::Skip(table, records) => SourceAlteration::Skip(mirror_of(catalog, source, &table)?, records),
+        SourceAction::DropTable(table) if let Some(topic) = awaited(&table) => {
+            SourceAlteration::AwaitTopic { topic: topic.clone(), is_awaited: false }
+        }
+        SourceAction::AddTable(table) => return add_table(workspace, source, origin_name(table)).await,
         SourceAction::Pause => SourceAlteration::Pause,
         SourceAction::Resume => SourceAlteration::Resume,
         SourceAction::DropTable(table) => SourceAlteration::DropTable(mirror_of(catalog, source, &table)?),
         SourceAction::Recopy(table) => SourceAlteration::Recopy(mirror_of(catalog, source, &table)?),
-        SourceAction::Connect(url) => SourceAlteration::Connect(reconnect(workspace, &url).await?),
+        SourceAction::Connect(url) => SourceAlteration::Connect(reconnect(workspace, source.kind(), &url).await?),
     };
     let notice = match &alteration {
-        SourceAlteration::Connect(server) if source.is_mysql() && server.identity != source.server.identity => {
+        SourceAlteration::Connect(server)
+            if source.kind() != SourceKind::Postgres && server.identity != source.server.identity =>
+        {
             Some("that is another server, so every table will be copied again".into())
         }
-        SourceAlteration::Resume if !source.is_mysql() && source.epoch != catalog.epoch => Some(left_behind(source)),
+        SourceAlteration::Resume if source.kind() == SourceKind::Postgres && source.epoch != catalog.epoch => {
+            Some(left_behind(source))
+        }
         SourceAlteration::DropTable(mirror) => {
             let table = source.tables.iter().find(|table| catalog.tables[&table.mirror].name == *mirror);
             table.and_then(|table| unfinished_copy(catalog, table))

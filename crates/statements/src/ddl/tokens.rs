@@ -122,7 +122,7 @@ impl Tokens {
         })
     }
 
-    pub fn number(&mut self) -> Result<u32> {
+    pub fn number<T: std::str::FromStr>(&mut self) -> Result<T> {
         self.take("a number", |token| if let Token::Number(digits, _) = token { digits.parse().ok() } else { None })
     }
 

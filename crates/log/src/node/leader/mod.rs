@@ -40,8 +40,8 @@ use super::raft::{Append, Stamped};
 use super::{LogNodeState, Voting};
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{
-    GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend, LockTables, Propose, ReleaseLock,
-    RenewLock, RenewStagings, SnapshotPurpose, Witnessed,
+    GetCatalog, GetCheckpointState, GetOffsets, GetReports, GetSnapshot, GetSources, IsResend, LockTables, Propose,
+    ReleaseLock, RenewLock, RenewStagings, SnapshotPurpose, Witnessed,
 };
 use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::STAGING_IDLE_TIMEOUT;
@@ -123,6 +123,11 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
         let reading = voting.read(leadership.term, &leadership.reads, |it| (it.state().clone(), it.sequences.clone()));
         reading.await.map(|(state, sequences)| sequences.progress(&state))
+    });
+    routes.on(node, |node, GetOffsets(task)| async move {
+        let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
+        let reading = voting.read(leadership.term, &leadership.reads, |applied| applied.state().clone());
+        reading.await.map(|state| state.offsets_of(task))
     });
     routes.on(node, |node, IsResend(source)| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;

@@ -151,7 +151,7 @@ impl AccessParser<'_> {
         if self.tokens.eat("default") {
             return Ok(None);
         }
-        let text = self.tokens.number().map(|number| number.to_string()).or_else(|_| self.tokens.string())?;
+        let text = self.tokens.number::<u32>().map(|number| number.to_string()).or_else(|_| self.tokens.string())?;
         let timeout = text.parse().map(Duration::from_millis).or_else(|_| parse_duration(&text));
         let timeout = timeout.map_err(|why| Error::invalid(SqlState::INVALID_PARAMETER, why))?;
         if timeout.as_millis() > i32::MAX as u128 {
@@ -182,7 +182,7 @@ impl AccessParser<'_> {
         } else if self.tokens.eat("connection limit - 1") {
             Some(RoleOption::MaxConnections(None))
         } else if self.tokens.eat("connection limit") {
-            Some(RoleOption::MaxConnections(Some(self.tokens.number()?.min(i32::MAX as u32))))
+            Some(RoleOption::MaxConnections(Some(self.tokens.number::<u32>()?.min(i32::MAX as u32))))
         } else if self.tokens.eat("password null") {
             Some(RoleOption::Password(None))
         } else if self.tokens.eat_any(&["password", "encrypted password"]) {

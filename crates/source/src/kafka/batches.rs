@@ -1,0 +1,192 @@
+//! Kafka's batches of records, in version 2 of their format.
+//!
+//! Debezium repeats its schema in every record, so a reply may unpack to fifty times its size. A batch is therefore unpacked only when
+//! its turn comes, and its records are read one at a time.
+
+use std::io::Read;
+
+use bytes::{Buf, Bytes};
+use crc_fast::{CrcAlgorithm, checksum};
+use silt_core::{Error, Result};
+
+use crate::postgres::connection::OriginMessage;
+use crate::run::cannot_follow;
+use crate::socket::malformed;
+
+const HEADER_BYTES: usize = 61;
+const MAX_UNPACKED_BYTES: usize = 64 << 20;
+/// Java's clients put Snappy's blocks in a framing that begins so. Others send one bare block.
+const SNAPPY_FRAMING: &[u8] = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01";
+
+mod flag {
+    pub const CODEC: u16 = 7;
+    pub const HAS_BROKERS_TIME: u16 = 8;
+    pub const TRANSACTIONAL: u16 = 16;
+    pub const CONTROL: u16 = 32;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum KeyChangeHalf {
+    Delete,
+    Create,
+}
+
+#[derive(Clone)]
+pub(super) struct KafkaRecord {
+    pub offset: i64,
+    pub leader_epoch: i32,
+    pub unix_millis: i64,
+    pub key: Option<Bytes>,
+    /// A tombstone has none.
+    pub value: Option<Bytes>,
+    /// Debezium's headers say so if the record is one of the two that stand for a change of key.
+    pub half: Option<KeyChangeHalf>,
+}
+
+pub(super) struct KafkaBatch {
+    pub first_offset: i64,
+    pub last_offset: i64,
+    pub leader_epoch: i32,
+    pub producer: i64,
+    flags: u16,
+    first_millis: i64,
+    last_millis: i64,
+    records_left: u32,
+    records: OriginMessage,
+}
+
+impl KafkaBatch {
+    /// Returns `None` at the end, where a reply may have a part of a batch.
+    pub fn split_from(bytes: &mut Bytes) -> Result<Option<Self>> {
+        let size = bytes.get(8..12).map(|mut length| 12 + length.get_u32() as usize);
+        let Some(size) = size.filter(|&size| size <= bytes.len()) else { return Ok(None) };
+        let mut batch = bytes.split_to(size);
+        if size < HEADER_BYTES || batch[16] != 2 {
+            return Err(Error::unsupported("its records are not in the format of Kafka 0.11 or later"));
+        }
+        let first_offset = batch.get_i64();
+        let _length = batch.get_u32();
+        let leader_epoch = batch.get_i32();
+        let _format = batch.get_u8();
+        if u64::from(batch.get_u32()) != checksum(CrcAlgorithm::Crc32Iscsi, &batch)
+            || !(0..1 << 62).contains(&first_offset)
+        {
+            return Err(Error::retry(format!("the batch at offset {first_offset} is corrupt")));
+        }
+        let flags = batch.get_u16();
+        let last_offset = first_offset + i64::from(batch.get_u32());
+        let [first_millis, last_millis, producer] = [(); 3].map(|()| batch.get_i64());
+        let _producer_epoch_and_sequence = batch.get_uint(6);
+        let records_left = batch.get_u32();
+        let records = OriginMessage(batch);
+        Ok(Some(Self {
+            first_offset,
+            last_offset,
+            leader_epoch,
+            producer,
+            flags,
+            first_millis,
+            last_millis,
+            records_left,
+            records,
+        }))
+    }
+
+    pub fn is_transactional(&self) -> bool {
+        self.flags & flag::TRANSACTIONAL != 0
+    }
+
+    /// Whether it only marks the end of its producer's transaction.
+    pub fn is_control(&self) -> bool {
+        self.flags & flag::CONTROL != 0
+    }
+
+    pub fn next_record(&mut self) -> Result<Option<KafkaRecord>> {
+        if self.records_left == 0 {
+            return Ok(None);
+        }
+        if self.flags & flag::CODEC != 0 {
+            self.records.0 = unpack(self.flags & flag::CODEC, &self.records.0)?.into();
+            self.flags &= !flag::CODEC;
+        }
+        self.records_left -= 1;
+        let record = &mut OriginMessage(counted(&mut self.records)?.ok_or_else(malformed)?);
+        let _flags = record.u8()?;
+        let own_millis = self.first_millis.saturating_add(varint(record)?);
+        let unix_millis = if self.flags & flag::HAS_BROKERS_TIME == 0 { own_millis } else { self.last_millis };
+        let offset = self.first_offset.saturating_add(varint(record)?);
+        let (key, value) = (counted(record)?, counted(record)?);
+        let mut half = None;
+        for _ in 0..varint(record)? {
+            match counted(record)?.as_deref() {
+                Some(b"__debezium.newkey") => half = Some(KeyChangeHalf::Delete),
+                Some(b"__debezium.oldkey") => half = Some(KeyChangeHalf::Create),
+                _ => {}
+            }
+            counted(record)?;
+        }
+        if !(self.first_offset..=self.last_offset).contains(&offset) {
+            return Err(malformed());
+        }
+        Ok(Some(KafkaRecord { offset, leader_epoch: self.leader_epoch, unix_millis, key, value, half }))
+    }
+}
+
+fn varint(message: &mut OriginMessage) -> Result<i64> {
+    let zigzag = prost::encoding::decode_varint(&mut message.0).map_err(|_| malformed())?;
+    Ok((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+}
+
+fn counted(message: &mut OriginMessage) -> Result<Option<Bytes>> {
+    usize::try_from(varint(message)?).ok().map(|length| message.bytes(length)).transpose()
+}
+
+fn unreadable(why: impl std::fmt::Display) -> Error {
+    cannot_follow(format!("its batch cannot be unpacked: {why}"))
+}
+
+fn check_size(unpacked_bytes: usize) -> Result<()> {
+    if unpacked_bytes <= MAX_UNPACKED_BYTES { Ok(()) } else { Err(unreadable("it has over 64 MiB")) }
+}
+
+fn unpack(codec: u16, packed: &Bytes) -> Result<Vec<u8>> {
+    let mut out = Vec::new();
+    let reader: Box<dyn Read> = match codec {
+        1 => Box::new(flate2::bufread::MultiGzDecoder::new(&packed[..])),
+        2 if packed.starts_with(SNAPPY_FRAMING) => {
+            let mut blocks = OriginMessage(packed.slice(SNAPPY_FRAMING.len()..));
+            while !blocks.0.is_empty() {
+                add_snappy_block(&blocks.value()?.ok_or_else(malformed)?, &mut out)?;
+            }
+            return Ok(out);
+        }
+        2 => return add_snappy_block(packed, &mut out).map(|()| out),
+        3 => Box::new(lz4_flex::frame::FrameDecoder::new(&packed[..])),
+        4 => Box::new(zstd::Decoder::with_buffer(&packed[..]).map_err(unreadable)?),
+        _ => return Err(unreadable(format!("codec {codec} is unknown"))),
+    };
+    reader.take(MAX_UNPACKED_BYTES as u64 + 1).read_to_end(&mut out).map_err(unreadable)?;
+    check_size(out.len()).map(|()| out)
+}
+
+fn add_snappy_block(block: &[u8], out: &mut Vec<u8>) -> Result<()> {
+    let start = out.len();
+    let end = start + snap::raw::decompress_len(block).map_err(unreadable)?;
+    check_size(end)?;
+    out.resize(end, 0);
+    snap::raw::Decoder::new().decompress(block, &mut out[start..]).map(drop).map_err(unreadable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_may_not_unpack_without_bound() {
+        let zeros = vec![0; MAX_UNPACKED_BYTES + 1];
+        let by_snappy = snap::raw::Encoder::new().compress_vec(&zeros).unwrap();
+        for (codec, packed) in [(2, by_snappy), (4, zstd::encode_all(&zeros[..], 1).unwrap())] {
+            assert!(unpack(codec, &packed.into()).is_err_and(|error| error.message.contains("64 MiB")));
+        }
+    }
+}

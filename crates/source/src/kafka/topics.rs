@@ -1,0 +1,194 @@
+//! Gives a topic its table: the one of its name if that exists, and otherwise one made from its first record's schema.
+
+use std::sync::Arc;
+
+use silt_core::catalog::{DatabaseSource, OriginTable, OriginTopic, Table};
+use silt_core::error::SqlState;
+use silt_core::{ColumnDefault, ColumnType, Error, RelationName, Result, UnixMillis};
+use silt_log::Ddl;
+use silt_log::ddl::{SourceAlteration, SourceDdl};
+use silt_txn::workspace::Workspace;
+
+use super::batches::KafkaRecord;
+use super::cluster::{EARLIEST, KafkaCluster};
+use super::fetches::{BrokerFetches, FetchTerms};
+use super::json::{ConnectSchema, JsonMembers, parse, unwrapped};
+use super::partition::{PartitionPosition, PartitionReader};
+use super::shapes::{self, DeclaredColumn};
+use crate::address::OriginAddress;
+use crate::columns::create_mirror;
+use crate::run::cannot_follow;
+
+/// Debezium calls a topic `prefix.schema.table`.
+pub fn table_of_topic(topic: &str) -> &str {
+    topic.rsplit('.').find(|part| !part.is_empty()).unwrap_or(topic)
+}
+
+/// The topic that a table has if it is named as the source's others are.
+pub(crate) fn topic_of_table(source: &DatabaseSource, [schema, name]: [String; 2]) -> String {
+    let other = source.tables.iter().map(|table| &table.origin.topic.name).chain(&source.awaited_topics).next();
+    let own = Vec::from_iter([&*schema, &*name].into_iter().filter(|part| !part.is_empty()));
+    let mut parts = Vec::from_iter(other.filter(|_| !name.contains('.')).iter().flat_map(|other| other.split('.')));
+    parts.truncate(parts.len().saturating_sub(own.len()));
+    [parts, own].concat().join(".")
+}
+
+pub(crate) async fn identify(address: &OriginAddress) -> Result<String> {
+    Ok(KafkaCluster::open(address, &[]).await?.layout.identity)
+}
+
+/// Fails with one list of all that is wrong, or returns a notice.
+pub(crate) async fn add_topics(
+    workspace: &mut Workspace,
+    source: &DatabaseSource,
+    address: &OriginAddress,
+    topics: Vec<String>,
+) -> Result<Option<String>> {
+    let mut cluster = KafkaCluster::open(address, &topics).await?;
+    let (mut obstacles, mut notices) = (Vec::new(), Vec::new());
+    let mut known = Vec::from_iter(source.tables.iter().map(|table| &table.origin.topic.name));
+    known.extend(source.awaited_topics.iter().filter(|awaited| !topics.contains(awaited)));
+    for topic in &topics {
+        let outcome = match known.iter().find(|other| table_of_topic(other) == table_of_topic(topic)) {
+            Some(other) => {
+                Err(cannot_follow(format!("its table would be that of '{other}': give each its own source")))
+            }
+            None if cluster.layout.topic(topic).is_err() => {
+                Err(cannot_follow("it does not exist. Debezium makes a table's topic when that has a row"))
+            }
+            None => add_topic(workspace, source, &mut cluster, topic).await,
+        };
+        known.push(topic);
+        match outcome {
+            Ok(notice) => notices.extend(notice.map(|notice| format!("topic '{topic}' {notice}"))),
+            Err(error) if error.is_retry() => return Err(error),
+            Err(error) => obstacles.push(format!("\n- topic '{topic}': {error}")),
+        }
+    }
+    if !obstacles.is_empty() {
+        return Err(Error::invalid(
+            SqlState::OUT_OF_SEQUENCE,
+            format!("source \"{}\" cannot follow:{}", source.name, obstacles.concat()),
+        ));
+    }
+    Ok((!notices.is_empty()).then(|| notices.join("; ")))
+}
+
+/// Returns the end of a notice.
+async fn add_topic(
+    workspace: &mut Workspace,
+    source: &DatabaseSource,
+    cluster: &mut KafkaCluster,
+    topic: &str,
+) -> Result<Option<&'static str>> {
+    let alter = |alteration| Ddl::Source(SourceDdl::Alter(source.name.clone(), alteration));
+    let mut table = bare_table(topic);
+    table.schema.clone_from(&source.options.schema);
+    let name = RelationName::new(&table.schema, &table.name);
+    let catalog = workspace.fresh_catalog().await?;
+    match (catalog.table_named(&name), first_change(cluster, topic).await?) {
+        (Some(mirror), record) => {
+            if source.options.shard_column.is_none() {
+                catalog.check_not_fed(mirror.id, None)?;
+            }
+            adopt(&mut table, mirror, source.options.shard_column.as_deref())?;
+            // A record that cannot be read stops the source later, where it can be skipped.
+            if let Some(Ok(key)) = record.as_ref().map(key_of) {
+                shapes::check_key(&table, key.0.iter().map(|(name, _)| &**name))?;
+            }
+        }
+        (None, Some(record)) => {
+            let schema = ConnectSchema::read(unwrapped(record.value.as_deref().unwrap_or_default())?.0)?;
+            let schema = schema
+                .ok_or_else(|| cannot_follow(format!("its records have no schemas: create the table {name} first")))?;
+            let (columns, key) = (DeclaredColumn::of_envelope(schema)?, key_of(&record)?);
+            let key = Vec::from_iter(key.0.iter().map(|(name, _)| &**name));
+            shapes::add_first_columns(&mut table, &columns, &key);
+            shapes::check_key(&table, key.into_iter())?;
+            create_mirror(workspace, &table, &source.options).await?;
+        }
+        (None, None) => {
+            workspace
+                .push_ddl(alter(SourceAlteration::AwaitTopic { topic: topic.to_owned(), is_awaited: true }))
+                .await?;
+            return Ok(Some("is empty, so its table will be made when it has a record"));
+        }
+    }
+    workspace.push_ddl(alter(SourceAlteration::AddTables(vec![(Arc::new(table), name)]))).await?;
+    let has_lost_records = cluster.offsets_at(topic, EARLIEST).await?.values().any(|&earliest| earliest > 0);
+    Ok(has_lost_records
+        .then_some("no longer has its first records, so its table may lack rows until Debezium makes a new snapshot"))
+}
+
+fn bare_table(topic: &str) -> OriginTable {
+    let name = table_of_topic(topic).to_owned();
+    OriginTable {
+        name,
+        topic: OriginTopic { name: topic.to_owned(), ..OriginTopic::default() },
+        ..OriginTable::default()
+    }
+}
+
+fn key_of(record: &KafkaRecord) -> Result<JsonMembers<'_>> {
+    let key: Option<JsonMembers> = parse(unwrapped(record.key.as_deref().unwrap_or(b"null"))?.1)?;
+    key.filter(|key| !key.0.is_empty()).ok_or_else(|| {
+        cannot_follow(
+            "its records have no usable key: give their table a primary key, or set Debezium's message.key.columns",
+        )
+    })
+}
+
+fn adopt(table: &mut OriginTable, mirror: &Table, shard_column: Option<&str>) -> Result<()> {
+    let schema = &mirror.schema;
+    let refuse = |why: &str| Err(cannot_follow(format!("table {} {why}", mirror.name)));
+    if schema.has_hidden_key() || schema.version_column.is_some() {
+        return refuse("must have a primary key, and no version_column");
+    }
+    if let Some(name) = shard_column {
+        let first = &schema.columns[0];
+        if first.name != name || first.ty != ColumnType::Text || schema.key[0] != first.id {
+            return refuse(&format!("must have \"{name}\" TEXT as the first of its columns, and of its key"));
+        }
+        if schema
+            .columns
+            .iter()
+            .any(|it| !matches!(it.default, ColumnDefault::Constant(_)) && !schema.key.contains(&it.id))
+        {
+            return refuse("may have only constants as its defaults, since shards share it");
+        }
+    }
+    let shard_columns = usize::from(shard_column.is_some());
+    for column in &schema.columns[shard_columns..] {
+        let key_place = schema.key[shard_columns..].iter().position(|&id| id == column.id);
+        shapes::add_column(table, &column.name, column.ty, key_place, column.second_digits);
+    }
+    Ok(())
+}
+
+/// A committed record from the topic's beginning that is neither a tombstone nor a `TRUNCATE`.
+pub(super) async fn first_change(cluster: &mut KafkaCluster, topic: &str) -> Result<Option<KafkaRecord>> {
+    let table = bare_table(topic);
+    let starts = cluster.offsets_at(topic, EARLIEST).await?.into_iter();
+    let mut readers = Vec::from_iter(
+        starts.map(|(number, start)| PartitionReader::new(&table, 0, number, PartitionPosition::at(start))),
+    );
+    let mut fetches = BrokerFetches::default();
+    let is_truncate = |value: &[u8]| {
+        let envelope = unwrapped(value).and_then(|(_, payload)| parse::<JsonMembers>(payload));
+        envelope.is_ok_and(|envelope| envelope.0.contains(&("op".into(), "\"t\"")))
+    };
+    while readers.iter().any(|reader| reader.drained_at.is_none()) {
+        let terms = FetchTerms { now: UnixMillis(0), max_bytes: 256 << 10, max_wait_ms: 0 };
+        fetches.start(cluster, &readers, |index| readers[index].drained_at.is_none(), terms).await?;
+        fetches.receive(cluster, &mut readers).await?;
+        for reader in &mut readers {
+            while let Some(record) = reader.peek(0)? {
+                if record.value.as_deref().is_some_and(|value| !is_truncate(value)) {
+                    return Ok(Some(record.clone()));
+                }
+                reader.advance();
+            }
+        }
+    }
+    Ok(None)
+}
