@@ -44,7 +44,7 @@ begins only with the first dashboards. In another run, with eight small files co
 At full size on a quiet machine, with all nodes on one disk, the medians of those two tiles were 21 and 23 ms. But acknowledgments took 259 ms
 at p99, and in a second run all writes stalled for 7 s. The copies are a suspect, which was not confirmed. Four nodes could each write 256 MiB a second,
 with a sync for every 4 MiB, and removed large files at once. They now write at most 96 MiB a second, only start the write-back, and shrink
-one file at a time in steps. **The effect of that was not measured.**
+one file at a time in steps. That [was not enough](write-stalls.md#against-the-release).
 
 ## The side of a join
 

@@ -92,4 +92,4 @@ A script wrote 2 GiB in files of 8 MiB at about 230 MB a second, beside a loop o
 | All files written back at the end | 3.4, 0.8, 0.9 | 294, 288, 333 |
 | **Each file's write-back started at once,** by `sync_file_range` | 3.6, 3.8, 4.0 | 5.2, 5.0, 4.6 |
 
-The price is that p99, and that a spill which is deleted within seconds now reaches the disk. Spills under 256 KiB are left alone.
+The price is that p99, and that a spill which is deleted within seconds now reaches the disk. Spills under 256 KiB are left alone. At full size [that price was too high](write-stalls.md#writing-less-and-later).

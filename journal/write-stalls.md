@@ -59,7 +59,17 @@ A script read `/proc/diskstats` beside each run, and appended and synced 4 KB to
 
 ## Against the release
 
-`e777d7eb` writes and removes copies more gently. **That did not end the stalls.** `2d610954` has it, and failed rule 2 in each of [three runs that alternated with the release's](../docs/performance.md#dashboards-under-the-stream).
+`e777d7eb` writes and removes copies more gently. **That did not end the stalls.** `2d610954` has it, and failed rule 2 in each of three runs that alternated with the release's, of `quick` for 40 + 50 s.
+
+| in order | seed | counts | dashboard p50 / p99 | p99 of an hour's tiles | acknowledgment p50 / p99 | query CPU for a dashboard, ms | cores: query, delta, log | GiB | load, rows a second | checkpoint after it, s | store, dollars an hour |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| old | 563534979 | yes | 86 / 193 | 105 | 42 / 92 | 1,082 | 5.9, 3.1, 2.2 | 30.3 | 1,034,000 | 21.3 | 0.485 |
+| new | 3675975754 | **no** | 71 / **402** | 226 | 19 / **2,281** | 1,117 | 5.8, 3.7, 1.6 | 30.6 | 634,000 | 15.3 | 0.544 |
+| old | 1812474118 | yes | 82 / 226 | 112 | 42 / 119 | 1,062 | 5.6, 2.9, 2.1 | 29.2 | 1,167,000 | 18.3 | 0.426 |
+| new | 3899754638 | **no** | 61 / **196** | 131 | 21 / **1,037** | 989 | 4.9, 3.3, 1.5 | 31.8 | 715,000 | 16.0 | 0.629 |
+| old | 1544843745 | yes | 86 / 184 | 114 | 44 / 97 | 1,127 | 5.8, 3.3, 2.2 | 30.7 | 1,132,000 | 13.2 | 0.578 |
+| new | 675022613 | **no** | 64 / **154** | 125 | 21 / **763** | 1,075 | 4.9, 3.2, 1.4 | 31.7 | 723,000 | 15.8 | 0.595 |
+
 The same script ran beside all six, and also read `write_bytes` in each node's `/proc/PID/io`.
 
 | | `0ea95f3a` | `2d610954` |
@@ -76,4 +86,36 @@ The query nodes wrote 15 to 16 GB by the 45th second, at up to 580 MB a second, 
 Some stalls came later, at only 250 to 400 MB a second, so the disk may also slow down after a burst. The log slowed, throttled and refused no write in the measured time.
 The log nodes' own counter exceeded the whole disk's, so it is left out, and the other nodes' are upper bounds.
 
-Why the load is 37% slower is not known. It was as slow without copies, and without automatic rollups. A separate disk for the log has not been tried.
+The load was as slow without copies, and without automatic rollups.
+
+## Writing less, and later
+
+The disk takes about 1 GB a second for a while, and then about 450 MB. The stream wrote 145 MB a second to the logs, 120 to the emulator, 58 to the disk cache and 46 to copies, so any burst was too much.
+These are single runs at full size, in order, of optimised `dev` builds on a machine that also ran compilers.
+
+| change | load, rows a second | acknowledgment p99 in the worst 5 s, from the 25th second | what the disk showed |
+|---|---|---|---|
+| Unsynced writes wait 20 s, and are then sent by one thread that rests in proportion to the disk's wait (`a9a3bf15`) | 1,050,000 | 20,238 | Saturated for half a minute. Delay alone does not lessen what lasts. |
+| The emulator no longer syncs an upload's parts, which it copies and deletes within seconds. The disk cache is saved at 6 MB a second, oldest first. These two were not run apart. | 1,173,000 | 3,937 | Never saturated. But the first copies left 5 GB dirty, and each stall came as those were written at once. |
+| Copies and the cache's saver pause while 384 MiB wait for that thread (`654ff163`). This run had the emulator in memory. | 1,533,000 | 186 in the first 100 s | Dirty pages stayed near 3 GB. |
+
+The load had been slow because a large `COPY` spills to a file that lives for seconds, and eager write-back had sent all of it to the disk. Such a file has no name, so the thread now never finds it.
+The emulator's gain is the benchmark's and a local cluster's. A cluster on S3 never had that cost.
+
+What this costs: the first copies take about a minute and a half in place of 40 s, and a node that is killed in its first minutes restarts only partly warm.
+
+On an idle machine, three runs of `quick` for 50 + 50 s alternated with the release's, and all counted. Other tenants took 827 core-seconds from the last.
+
+| | `0ea95f3a` | `654ff163` |
+|---|---|---|
+| acknowledgment p50 / p99 | 44 / 142, 47 / 127, 45 / 99 | 19 / 46, 18 / 42, 82 / 281 |
+| dashboard p50 / p99 | 90 / 338, 88 / 258, 88 / 194 | 72 / 213, 65 / 293, 319 / 1,340 |
+| load, thousand rows a second | 1,001, 1,112, 1,110 | 976, 836, 1,022 |
+| GB written | 114, 119, 115 | 122, 121, 110 |
+
+**A longer run.** The third run above went on for 120 + 900 s (seed 3478783319), to 176 million rows, with other work taking a third of the cores and more toward the end. Dashboards took 75 / 269 and acknowledgments 17 / 297.
+It was steady, within 40 GiB, and its 828 replayed answers were right. It does not count, because one of its 90 periods had a p99 of 2.3 s. Eight stalls passed 400 ms, and in each the machine's dirty pages fell
+sharply from far below the kernel's threshold. So we think that something outside Silt synced the whole disk. In the worst, probably, the driver too stood still, for 1.9 s.
+The nodes' folders reached 39 GB, of which the query nodes' caches and copies were 32.
+
+Not tried: a separate disk for the log, and the idle class of I/O for the thread, which could make an `unlink` wait for it.
