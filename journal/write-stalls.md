@@ -99,7 +99,7 @@ These are single runs at full size, in order, of optimised `dev` builds on a mac
 | The emulator no longer syncs an upload's parts, which it copies and deletes within seconds. The disk cache is saved at 6 MB a second, oldest first. These two were not run apart. | 1,173,000 | 3,937 | Never saturated. But the first copies left 5 GB dirty, and each stall came as those were written at once. |
 | Copies and the cache's saver pause while 384 MiB wait for that thread (`654ff163`). This run had the emulator in memory. | 1,533,000 | 186 in the first 100 s | Dirty pages stayed near 3 GB. |
 
-The load had been slow because a large `COPY` spills to a file that lives for seconds, and eager write-back had sent all of it to the disk. Such a file has no name, so the thread now never finds it.
+The load had probably been slow because a large `COPY` spills to a file that lives for seconds, and eager write-back had sent all of it to the disk. Such a file has no name, so the thread now never finds it.
 The emulator's gain is the benchmark's and a local cluster's. A cluster on S3 never had that cost.
 
 What this costs: the first copies take about a minute and a half in place of 40 s, and a node that is killed in its first minutes restarts only partly warm.
