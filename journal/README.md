@@ -53,6 +53,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Materialized views](materialized-views.md), from the plain difference of two snapshots
 - [Keeping rollups](rollup-upkeep.md) at the cost of what changed
 - [Queries of the table use its rollups](view-matching.md)
+- [Ranges, maximums and windows](what-was-still-scanned.md) that rollups had left to scans
 - [Silt's own rollups](automatic-rollups.md), for the queries that recur
 - [A rollup's cells](rollup-cells.md): sorted runs of narrow columns, and [saving them](saved-rollups.md) at kept checkpoints
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark

@@ -49,5 +49,4 @@ Which of the two let those rollups through is not known. The constant comes from
 
 Costs count only the rows in files. A window that lies mostly in the delta looks cheap, so it may neither earn a rollup nor use one that leaves an edge.
 
-A rollup covers the whole table, however short its queries' windows are. Matching could use one that reaches back only so far, as it does for a
-view with `WHERE at >= …`, but nothing moves such a bound forward.
+At first a rollup covered the whole table, however short its queries' windows were. [That has changed](what-was-still-scanned.md).

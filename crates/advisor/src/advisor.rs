@@ -9,8 +9,6 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::catalog::TableProvider;
-use datafusion::common::DFSchema;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use futures::future::BoxFuture;
@@ -20,16 +18,16 @@ use silt_core::{Error, Result, TableId, UnixMillis};
 use silt_exec::settings::EngineSettings;
 use silt_host::Clock;
 use silt_log::{LogClient, Maintenance};
-use silt_matching::{BUCKET_UNITS, CELL_COST, WantedRollup};
 use silt_rollup::{RollupStatus, Rollups};
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::TableReader;
-use silt_sql::error::from_datafusion;
 use tokio::time::{Instant, sleep};
 
 use crate::demand::{DemandKey, Demands, UnmetDemand};
-use crate::stored::{definition_of, encoded};
-use crate::table_facts::{PartCounts, expected_cells};
+use crate::proposals::Proposer;
+use crate::reach::{are_in_one_line, successor};
+use crate::stored::definition_of;
+use crate::table_facts::PartCounts;
 use crate::upkeep_cost::{CHANGE_COST, ChangeRates};
 
 /// What a row of a build costs.
@@ -43,9 +41,6 @@ const MIN_QUERIES_OF_SAME_VALUES: u64 = 8;
 const LEASE_INTERVALS: u32 = 120;
 /// Each takes a few samples of its table.
 const MAX_WEIGHED_PER_ROUND: usize = 4;
-/// A value's slice is taken to have this share of the cells. Popular values are asked for most.
-const SLICE_SHARE: f64 = 0.125;
-const BYTES_PER_VALUE: f64 = 2.0;
 /// Sizes are remembered for this many of the shortest leases.
 const SIZE_LEASES: u32 = 6;
 
@@ -68,12 +63,6 @@ pub struct Advisor {
     is_building: bool,
     /// When the newest rollup was first seen to be built. It may have met any demand from before.
     settled: Instant,
-}
-
-/// One size of bucket for a wanted rollup.
-struct RollupProposal {
-    rollup: AutoRollup,
-    gain_rate: f64,
 }
 
 impl Advisor {
@@ -181,13 +170,25 @@ impl Advisor {
             let is_in_use = status.state == "building" || status.uses > earlier.get(id).copied().unwrap_or(0);
             let is_in_the_way = status.state != "ready" || room < self.max_bytes / 4;
             let is_unfit = || definition_of(rollup, catalog, &self.functions, &self.properties).is_err();
-            if is_in_use && age > shortest / 2 {
+            let heir = own.iter().find(|(later, other, _)| later > id && are_in_one_line(rollup, other));
+            if heir.is_some_and(|(.., status)| status.state == "ready") {
+                self.propose(AutoRollupEdit::Drop(*id)).await?;
+            } else if is_in_use && age > shortest / 2 {
                 let (table, change_rate) = self.watch(rollup.table).await?;
                 let rebuild = table.prune(&[]).await?.live_rows() as f64 * BUILD_COST;
                 let length =
                     Duration::try_from_secs_f64(rebuild / (change_rate * CHANGE_COST)).unwrap_or(Duration::MAX);
                 let lease = self.lease(length.clamp(shortest, self.max_idle_time));
                 self.propose(AutoRollupEdit::Renew(*id, lease)).await?;
+                // Without room for a successor it grows until it is dropped, and is then learned again.
+                if let Ok(definition) = definition_of(rollup, catalog, &self.functions, &self.properties)
+                    && let Some(next) = successor(rollup, definition.shape(), &table)
+                    && heir.is_none()
+                    && next.expected_bytes <= room
+                {
+                    let next = Arc::new(AutoRollup { lease, ..next });
+                    return self.propose(AutoRollupEdit::Create(catalog.auto_rollups.next_id, next)).await;
+                }
             } else if (!is_in_use && (now > rollup.lease.expires || (is_in_the_way && age > shortest)))
                 || (status.reason.is_some() && is_unfit())
             {
@@ -267,62 +268,22 @@ impl Advisor {
         upkeep_rate: f64,
         room: u64,
     ) -> Option<AutoRollup> {
-        let proposals = self.proposals(table, leader, served).await;
-        let proposals =
-            proposals.inspect_err(|error| tracing::debug!(%error, "a wanted rollup cannot be made")).ok()?;
-        // One rollup leaves room for others, and has finer buckets than it needs only if it is small even so.
-        let worthwhile =
-            proposals.into_iter().filter(|it| it.gain_rate > upkeep_rate && it.rollup.expected_bytes <= room / 2);
-        let best =
-            worthwhile.min_by_key(|it| (it.rollup.expected_bytes.max(self.max_bytes / 128), -it.gain_rate as i64));
-        best.map(|best| best.rollup)
+        let proposer = Proposer {
+            table,
+            functions: &self.functions,
+            properties: &self.properties,
+            sizes: self.sizes.iter().map(|(rollup, bytes, _)| (rollup, *bytes)).collect(),
+            max_bytes: self.max_bytes,
+            room,
+            upkeep_rate,
+            lease: self.lease(self.shortest_lease()),
+            leader,
+            served: served.iter().map(|&demand| (demand, self.seconds_of(demand))).collect(),
+        };
+        proposer.best().await
     }
 
     fn seconds_of(&self, demand: &UnmetDemand) -> f64 {
         demand.first_seen.elapsed().max(self.interval * MIN_INTERVALS).as_secs_f64()
-    }
-
-    /// The rollups with the leader's keys that would at least halve its cost, and that the catalog does not have yet.
-    async fn proposals(
-        &self,
-        table: &SiltTable,
-        leader: &UnmetDemand,
-        served: &[&UnmetDemand],
-    ) -> Result<Vec<RollupProposal>> {
-        let mut wanted = WantedRollup::clone(&leader.wanted);
-        served.iter().for_each(|demand| wanted.absorb(&demand.wanted));
-        let (catalog, rows) = (table.snapshot().catalog(), table.prune(&[]).await?.live_rows() as f64);
-        let schema = DFSchema::try_from(table.schema()).map_err(from_datafusion)?;
-        let mut proposals = Vec::new();
-        let units = wanted.time.as_ref().map_or(1, |(_, longest)| longest + 1);
-        for (unit, &(_, micros)) in BUCKET_UNITS.iter().enumerate().take(units) {
-            let shape = wanted.shape(unit, &schema).map_err(from_datafusion)?;
-            let mut rollup = encoded(table.id(), &shape, 0, self.lease(self.shortest_lease()))?;
-            let definition = Arc::new(definition_of(&rollup, catalog, &self.functions, &self.properties)?);
-            let is_known = catalog.auto_rollups.by_id.values().any(|it| it.means_the_same_as(&rollup));
-            // A definition adds the counts that its sums need. All else must have survived the encoding.
-            let mut decoded = definition.shape().clone();
-            decoded.counts.truncate(shape.counts.len());
-            if is_known || decoded != shape {
-                return Ok(Vec::new());
-            }
-            let buckets = wanted.time.as_ref().and_then(|(column, _)| table.most_values(&column.name, micros as u64));
-            let buckets = buckets.unwrap_or(1).max(1) as f64;
-            let cells = expected_cells(table, &definition, wanted.time_key(), buckets).await?;
-            rollup.expected_bytes = (cells * definition.schema().fields().len() as f64 * BYTES_PER_VALUE) as u64;
-            let known = self.sizes.iter().filter(|(old, ..)| old.means_the_same_as(&rollup));
-            rollup.expected_bytes = known.map(|(_, bytes, _)| *bytes).fold(rollup.expected_bytes, u64::max);
-            let gain = |demand: &UnmetDemand| {
-                let share = if demand.wanted.is_sliced() { SLICE_SHARE } else { 1.0 };
-                demand.paid as f64
-                    - demand.edges[unit] as f64
-                    - demand.rows as f64 * cells / rows * share * CELL_COST as f64
-            };
-            if gain(leader) >= leader.paid as f64 / 2.0 {
-                let gain_rate = served.iter().map(|demand| gain(demand).max(0.0) / self.seconds_of(demand)).sum();
-                proposals.push(RollupProposal { rollup, gain_rate });
-            }
-        }
-        Ok(proposals)
     }
 }

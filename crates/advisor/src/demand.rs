@@ -25,6 +25,10 @@ pub(crate) struct UnmetDemand {
     pub queries: u64,
     /// What their edges would have cost, with each unit of bucket.
     pub edges: [u64; BUCKET_UNITS.len()],
+    /// What the bins that their ranges cut would have cost.
+    pub cuts: u64,
+    /// Where the earliest of their windows began.
+    pub since: Option<i64>,
     /// The rows in their windows, and what they cost, each added up.
     pub rows: u64,
     pub paid: u64,
@@ -44,7 +48,7 @@ impl Demands {
     }
 
     pub fn record(&self, table: TableId, expense: Expense) {
-        let Expense { wanted, for_its_values, rows, paid, used_rollups, edges } = expense;
+        let Expense { wanted, for_its_values, rows, paid, used_rollups, edges, cuts, since } = expense;
         let key = (table, BuildHasherDefault::<DefaultHasher>::new().hash_one(&wanted));
         let now = Instant::now();
         let for_its_values = for_its_values.map(Arc::new);
@@ -53,6 +57,8 @@ impl Demands {
             queries: 0,
             for_its_values: for_its_values.clone(),
             edges: Default::default(),
+            cuts: 0,
+            since,
             rows: 0,
             paid: 0,
             used_rollups,
@@ -76,6 +82,8 @@ impl Demands {
         if demand.for_its_values != for_its_values {
             demand.for_its_values = None;
         }
+        demand.cuts = demand.cuts.saturating_add(cuts);
+        demand.since = demand.since.min(since);
         demand.rows = demand.rows.saturating_add(rows);
         demand.paid = demand.paid.saturating_add(paid);
         demand.last_seen = now;

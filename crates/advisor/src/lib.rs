@@ -7,15 +7,19 @@
 //! | module | what it holds |
 //! |---|---|
 //! | `demand` | What this node's queries have paid for want of each rollup. |
-//! | `table_facts` | How fast a table changes, and how many cells a rollup of it would have. |
+//! | `table_facts` | How fast a table changes, how its values are spread, and how many cells a rollup of it would have. |
 //! | `upkeep_cost` | What one more rollup of a table would cost to keep. |
 //! | `stored` | A rollup's expressions, as the catalog has them. |
+//! | `reach` | Rollups of only the recent rows, and their successors. |
+//! | `proposals` | The best form for a rollup that is wanted. |
 //! | `advisor` | One round of making, renewing and dropping. |
 //!
 //! `docs/architecture/matching.md` has the design.
 
 mod advisor;
 mod demand;
+mod proposals;
+mod reach;
 mod stored;
 mod table_facts;
 mod upkeep_cost;

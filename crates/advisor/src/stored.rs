@@ -21,7 +21,7 @@ pub(crate) fn encoded(
 ) -> Result<AutoRollup> {
     let encode = |list: &[Expr]| list.iter().map(Expr::to_bytes).try_collect().map_err(from_datafusion);
     let [conditions, keys, counts, sums] = shape.lists().map(encode);
-    Ok(AutoRollup { table, shape: [conditions?, keys?, counts?, sums?], expected_bytes, lease })
+    Ok(AutoRollup { table, shape: [conditions?, keys?, counts?, sums?], expected_bytes, lease, reach_micros: None })
 }
 
 /// `functions` must have them all, and `properties` the default settings.

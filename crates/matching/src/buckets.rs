@@ -1,4 +1,4 @@
-//! The expressions that round a time, and spans of time.
+//! The expressions that round a time, and spans of times or of numbers.
 //!
 //! Times are in microseconds since 1970 here, and a date is its midnight.
 
@@ -14,7 +14,7 @@ const SECOND: i64 = 1_000_000;
 const HOUR: i64 = 3600 * SECOND;
 const DAY: i64 = 24 * HOUR;
 /// About 70,000 years. No arithmetic on times and strides within it can overflow.
-const MAX_MICROS: u64 = 1 << 61;
+pub(crate) const MAX_BOUND: u64 = 1 << 61;
 /// The start of 2025, and its middle.
 const SEASONS: [i64; 2] = [1_735_689_600_000_000, 1_751_328_000_000_000];
 
@@ -94,14 +94,14 @@ impl Grid {
     }
 }
 
-/// The times from `from` and before `until`. It has no nulls.
+/// The times, or the [digits](crate::bins) of numbers, from `from` and before `until`. It has no nulls.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct TimeSpan {
+pub(crate) struct ValueSpan {
     pub from: Option<i64>,
     pub until: Option<i64>,
 }
 
-impl TimeSpan {
+impl ValueSpan {
     pub fn is_empty(self) -> bool {
         self.from.zip(self.until).is_some_and(|(from, until)| from >= until)
     }
@@ -112,7 +112,13 @@ impl TimeSpan {
 
     /// The buckets that lie wholly inside it, if any do.
     pub fn whole_buckets(self, grid: Grid) -> Option<Self> {
-        let inner = Self { from: self.from.map(|it| grid.ceil(it)), until: self.until.map(|it| grid.floor(it)) };
+        self.narrowed(|from| Some(grid.ceil(from)), |until| Some(grid.floor(until)))
+    }
+
+    /// Moves each end that it has. `None` if one cannot be moved, or nothing is left between them.
+    pub fn narrowed(self, ceil: impl Fn(i64) -> Option<i64>, floor: impl Fn(i64) -> Option<i64>) -> Option<Self> {
+        let from = self.from.map_or(Some(None), |from| ceil(from).map(Some))?;
+        let inner = Self { from, until: self.until.map_or(Some(None), |until| floor(until).map(Some))? };
         (!inner.is_empty()).then_some(inner)
     }
 
@@ -130,21 +136,6 @@ impl TimeSpan {
         let last_before = |time: i64| (time - 1).div_euclid(unit);
         [self.from.map_or(least, |from| last_before(from) + 1), self.until.map_or(most, last_before)]
     }
-
-    pub fn ends(self, ty: &DataType) -> [ScalarValue; 2] {
-        self.stored_ends(ty).map(|end| match ty {
-            DataType::Timestamp(_, zone) => ScalarValue::TimestampMicrosecond(Some(end), zone.clone()),
-            _ => ScalarValue::Date32(Some(end as i32)),
-        })
-    }
-}
-
-impl std::fmt::Display for TimeSpan {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let ends = [("from", self.from), ("before", self.until)].into_iter();
-        let mut ends = ends.filter_map(|(word, end)| Some((word, DateTime::from_timestamp_micros(end?)?.naive_utc())));
-        ends.try_for_each(|(word, time)| write!(f, " {word} {time}"))
-    }
 }
 
 /// `None` for a null, and for a time that is infinite or too remote.
@@ -154,7 +145,7 @@ pub(crate) fn micros_of(time: &ScalarValue) -> Option<i64> {
         ScalarValue::Date32(days) => i64::from(days?).checked_mul(DAY),
         _ => None,
     };
-    micros.filter(|micros| micros.unsigned_abs() <= MAX_MICROS)
+    micros.filter(|micros| micros.unsigned_abs() <= MAX_BOUND)
 }
 
 /// An expression of one column of times that has a single value in each bucket of a grid.
@@ -216,7 +207,7 @@ fn grid_of_type(ty: &DataType) -> Option<Grid> {
     }
 }
 
-fn cast_operand(expr: &Expr) -> Option<&Expr> {
+pub(crate) fn cast_operand(expr: &Expr) -> Option<&Expr> {
     match expr {
         Expr::Cast(cast) => Some(&cast.expr),
         Expr::ScalarFunction(call) if call.func == *PG_CAST => call.args.first(),
@@ -249,7 +240,7 @@ mod tests {
 
     #[test]
     fn a_span_is_its_whole_buckets_and_its_edges() {
-        let span = |from, until| TimeSpan { from: Some(from), until: Some(until) };
+        let span = |from, until| ValueSpan { from: Some(from), until: Some(until) };
         let window = span(-HOUR - 1, 2 * HOUR + 1);
         let inner = window.whole_buckets(Grid::HOURS).unwrap();
         assert_eq!(inner, span(-HOUR, 2 * HOUR));

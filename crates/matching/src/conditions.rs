@@ -1,4 +1,4 @@
-//! Comparisons with values, as slices of keys and as windows of time.
+//! Comparisons with values, as slices of keys.
 //!
 //! A *value* is a literal or a placeholder. What a placeholder stands for is given to each method that needs it.
 
@@ -6,16 +6,13 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{Column, DFSchema, ScalarValue, internal_err};
+use datafusion::common::{DFSchema, ScalarValue, internal_err};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
 use silt_cells::ValueSet;
 use silt_scan::leaf::value_of;
-use silt_sql::TimeZone;
 use silt_sql::plan_walk::Walk;
 use silt_sql::types::NUMERIC;
-
-use crate::buckets::{Bucketing, Grid, TimeSpan, micros_of};
 
 pub(crate) fn placeholder(index: usize, ty: &DataType) -> Expr {
     let field = Field::new("", ty.clone(), true);
@@ -39,7 +36,7 @@ pub(crate) fn with_values(expr: &Expr, values: &[ScalarValue]) -> Option<Expr> {
     expr.clone().transform_up(bind).data().ok()
 }
 
-fn is_value(expr: &Expr) -> bool {
+pub(crate) fn is_value(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(..) | Expr::Placeholder(_))
 }
 
@@ -102,51 +99,5 @@ impl Comparison {
             }
         }
         Some(ValueSet { has_null: false, ranges })
-    }
-}
-
-/// The conditions that bound one column of times, or its buckets.
-pub(crate) struct TimeWindow {
-    pub column: Column,
-    pub ty: DataType,
-    /// Their places among all the conditions.
-    pub conditions: Vec<usize>,
-    bounds: Vec<(Grid, Operator, Expr)>,
-}
-
-impl TimeWindow {
-    pub fn all_in(conditions: &[Expr], schema: &DFSchema, zone: &TimeZone) -> Vec<Self> {
-        let mut windows: Vec<Self> = Vec::new();
-        for (at, condition) in conditions.iter().enumerate() {
-            if let Some(Comparison { subject, any_of }) = Comparison::of(condition, schema)
-                && let Ok([(op, value)]) = <[_; 1]>::try_from(any_of)
-                && let Some(Bucketing { column, column_type: ty, grid, is_start: true, is_local }) =
-                    Bucketing::of(&subject, schema)
-                && (zone.is_utc() || !is_local)
-            {
-                let place = windows.iter().position(|window| window.column == column).unwrap_or(windows.len());
-                if place == windows.len() {
-                    windows.push(Self { column, ty, conditions: Vec::new(), bounds: Vec::new() });
-                }
-                windows[place].conditions.push(at);
-                windows[place].bounds.push((grid, op, value));
-            }
-        }
-        windows
-    }
-
-    /// `None` if some bound is null or infinite.
-    pub fn span(&self, values: &[ScalarValue]) -> Option<TimeSpan> {
-        self.bounds.iter().try_fold(TimeSpan::default(), |span, (grid, op, value)| {
-            let time = micros_of(value_in(value, values)?)?;
-            let [at, after] = [time, time + 1].map(|time| Some(grid.ceil(time)));
-            Some(span.within(match op {
-                Operator::Eq => TimeSpan { from: at, until: after },
-                Operator::Lt => TimeSpan { from: None, until: at },
-                Operator::LtEq => TimeSpan { from: None, until: after },
-                Operator::Gt => TimeSpan { from: after, until: None },
-                _ => TimeSpan { from: at, until: None },
-            }))
-        })
     }
 }

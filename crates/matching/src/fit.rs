@@ -1,31 +1,31 @@
 //! How one rollup gives one branch of an aggregate's subtotals, or why it cannot.
 //!
-//! The query's conditions must imply the rollup's. Each of them then becomes the window, a slice of a key, or a test of the
+//! The query's conditions must imply the rollup's. Each of them then becomes a window, a slice of a key, or a test of the
 //! slice's rows. A fit is right for any values of the query's placeholders.
 
-use std::ops::Bound::Included;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::filter_record_batch;
-use datafusion::arrow::datatypes::DataType;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use itertools::Itertools;
-use silt_cells::{SliceRequest, ValueSet};
-use silt_core::Value;
+use silt_cells::SliceRequest;
 use silt_rollup::RollupDefinition;
 use silt_sql::TimeZone;
 
-use crate::buckets::{Grid, TimeSpan};
+use crate::bins::Bins;
+use crate::buckets::ValueSpan;
 use crate::cell_columns::{CellColumns, CellReader};
-use crate::conditions::{Comparison, TimeWindow, with_values};
+use crate::conditions::{Comparison, with_values};
 use crate::guards::Guard;
 use crate::split::{Branch, SplitAggregate};
 use crate::subtotals::{Additive, Grouped, Subtotal, SubtotalKind, unguarded};
+use crate::thresholds::Threshold;
+use crate::windows::{KeyBuckets, Window, WindowKey};
 
 /// The settings that a plan's expressions are computed with.
 pub(crate) struct PlanSettings {
@@ -33,21 +33,13 @@ pub(crate) struct PlanSettings {
     pub properties: ExecutionProps,
 }
 
-/// The key by which a rollup answers a window.
-pub(crate) struct WindowKey {
-    /// Its place among the aggregate's windows.
-    pub window: usize,
-    key: usize,
-    ty: DataType,
-    pub grid: Grid,
-    /// The times whose rows the rollup has.
-    pub covers: TimeSpan,
-}
-
 pub(crate) struct Fit {
     /// For each of the rollup's conditions, the ways in which the query may imply it.
     guards: Vec<Vec<Guard>>,
-    pub window: Option<WindowKey>,
+    /// One more of its conditions, which the query need not imply.
+    threshold: Option<(Threshold, Vec<Guard>)>,
+    /// In the order of the aggregate's windows.
+    pub windows: Vec<WindowKey>,
     comparisons: Vec<(usize, Comparison)>,
     request: SliceRequest,
     columns: CellColumns,
@@ -62,7 +54,7 @@ impl Fit {
     /// The error lists what the rollup lacks.
     pub fn new(
         split: &SplitAggregate,
-        windows: &[TimeWindow],
+        windows: &[Window],
         branch: &Branch,
         definition: &RollupDefinition,
         settings: &Arc<PlanSettings>,
@@ -74,11 +66,11 @@ impl Fit {
         // These are the conditions that are yet to be dealt with.
         let mut asked = split.rows.conditions.iter().map(Some).collect_vec();
         let mut kept = definition.shape().conditions.iter().map(Some).collect_vec();
-        let mut window = window_key(&split.rows.conditions, windows, &reader);
-        if let Some(key) = &mut window {
+        let mut keyed = windows.iter().enumerate().filter_map(|it| key_of_times(it, &reader)).collect_vec();
+        for key in &mut keyed {
             let window = &windows[key.window];
             window.conditions.iter().for_each(|&at| asked[at] = None);
-            let bounded = TimeWindow::all_in(&definition.shape().conditions, schema, &TimeZone::utc());
+            let bounded = Window::all_in(&definition.shape().conditions, schema, &TimeZone::utc());
             if let Some(bounded) = bounded.iter().find(|it| it.column == window.column)
                 && let Some(covers) = bounded.span(&[])
             {
@@ -86,13 +78,23 @@ impl Fit {
                 bounded.conditions.iter().for_each(|&at| kept[at] = None);
             }
         }
-        let mut guards = Vec::new();
+        let (mut guards, mut threshold) = (Vec::new(), None);
         for kept in kept.into_iter().flatten() {
             let ways = ways_to_imply(kept, &split.rows.conditions, &mut asked, &reader, properties);
-            if ways.is_empty() {
+            if let (None, Some(own)) = (&threshold, Threshold::of(kept, &definition.shape().keys, split, branch)) {
+                threshold = Some((own, ways));
+                continue;
+            } else if ways.is_empty() {
                 lacks.push(format!("its condition on {} leaves out rows that the query needs", names_in(kept)));
             }
             guards.push(ways);
+        }
+        for (at, window) in windows.iter().enumerate().filter(|(_, window)| !window.is_of_times()) {
+            let left = window.conditions.iter().filter_map(|&at| asked[at]).collect_vec();
+            if let Some((key, buckets)) = key_of_numbers(window, &left, &reader, properties) {
+                window.conditions.iter().for_each(|&at| asked[at] = None);
+                keyed.push(WindowKey { window: at, key, buckets, covers: ValueSpan::default() });
+            }
         }
 
         let (mut comparisons, mut tests, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
@@ -139,25 +141,41 @@ impl Fit {
                 |test: Expr| Ok((test.clone(), with_values(&test, &[]).as_ref().map(compile).transpose()?));
             let tests = tests.into_iter().map(with_compiled).collect::<Result<_>>()?;
             let settings = Arc::clone(settings);
-            Result::Ok(Self { guards, window, comparisons, request, columns, schema, tests, outputs, settings })
+            Result::Ok(Self {
+                guards,
+                threshold,
+                windows: keyed,
+                comparisons,
+                request,
+                columns,
+                schema,
+                tests,
+                outputs,
+                settings,
+            })
         };
         compiled().map_err(|error: datafusion::common::DataFusionError| vec![error.to_string()])
     }
 
-    /// Whether the rollup has the rows that the query wants, within what it covers of the window.
+    /// Whether the rollup has the rows that the query wants, within what it covers of the windows and but for its threshold.
     pub fn has_rows(&self, values: &[ScalarValue]) -> bool {
         self.guards.iter().all(|ways| ways.iter().any(|guard| guard.holds(values)))
     }
 
-    /// The slice for these whole buckets of its window, if it has one.
-    pub fn request(&self, values: &[ScalarValue], buckets: TimeSpan) -> Option<SliceRequest> {
+    /// The rollup's threshold, if that may leave out rows that the query wants.
+    pub fn threshold(&self, values: &[ScalarValue]) -> Option<&Threshold> {
+        let (threshold, ways) = self.threshold.as_ref()?;
+        (!ways.iter().any(|guard| guard.holds(values))).then_some(threshold)
+    }
+
+    /// The slice for a region of whole buckets.
+    pub fn request(&self, values: &[ScalarValue], region: &[ValueSpan]) -> Option<SliceRequest> {
         let mut request = self.request.clone();
         for (key, comparison) in &self.comparisons {
             request.conditions.push((*key, comparison.value_set(values)?));
         }
-        if let Some(WindowKey { key, ty, .. }) = &self.window {
-            let ends = buckets.stored_ends(ty).map(|end| Included(Value::Int(end)));
-            request.conditions.push((*key, ValueSet { has_null: false, ranges: vec![ends.into()] }));
+        for key in &self.windows {
+            request.conditions.push((key.key, key.values_in(region[key.window])?));
         }
         Some(request)
     }
@@ -195,17 +213,27 @@ fn needs_only_ends(kind: &SubtotalKind, output: &Expr, reads_key: impl Fn(&Expr)
     }
 }
 
-/// Of the windows whose columns the rollup has in buckets, the one that could not be answered otherwise, or else the first.
-fn window_key(conditions: &[Expr], windows: &[TimeWindow], reader: &CellReader<'_>) -> Option<WindowKey> {
-    let keys = windows.iter().enumerate().filter_map(|(window, TimeWindow { column, .. })| {
-        let (key, grid) =
-            reader.buckets_of(column).reduce(|best, next| if next.1.divides(best.1) { next } else { best })?;
-        let ty = reader.definition.schema().field(key).data_type().clone();
-        Some(WindowKey { window, key, ty, grid, covers: TimeSpan::default() })
-    });
-    keys.min_by_key(|key| {
-        windows[key.window].conditions.iter().all(|&at| reader.clone().shared(&conditions[at]).is_some())
-    })
+/// The rollup's finest buckets of a window's column.
+fn key_of_times((window, Window { column, .. }): (usize, &Window), reader: &CellReader<'_>) -> Option<WindowKey> {
+    let (key, grid) =
+        reader.buckets_of(column).reduce(|best, next| if next.1.divides(best.1) { next } else { best })?;
+    let ty = reader.definition.schema().field(key).data_type().clone();
+    Some(WindowKey { window, key, buckets: KeyBuckets::Times(grid, ty), covers: ValueSpan::default() })
+}
+
+/// The key for those of a window's conditions that are `left`: its column, or else bins of it if nothing else can test them.
+fn key_of_numbers(
+    window: &Window,
+    left: &[&Expr],
+    reader: &CellReader<'_>,
+    properties: &ExecutionProps,
+) -> Option<(usize, KeyBuckets)> {
+    if let Some(key) = reader.key(&window.column.clone().into()).filter(|_| !left.is_empty()) {
+        return Some((key, KeyBuckets::Numbers(window.ty.clone())));
+    }
+    left.iter().find(|condition| reader.clone().shared(condition).is_none())?;
+    let bins = |(at, key)| Some((at, KeyBuckets::Bins(Bins::of(key, &window.column, reader.schema, properties)?)));
+    reader.definition.shape().keys.iter().enumerate().find_map(bins)
 }
 
 /// The ways in which the query's conditions may imply `kept`. One that need not or cannot be tested again is taken out of `left`.

@@ -1,14 +1,10 @@
 //! Whether a query's conditions imply one of a rollup's. That may depend on the values of the query's placeholders.
 
-use std::sync::Arc;
-
-use datafusion::arrow::array::{AsArray, RecordBatch};
-use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{Expr, Operator};
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
+use crate::bins::OfOneColumn;
 use crate::conditions::{Comparison, value_in, with_values, without_values};
 
 /// One way in which a condition of the query may imply one of the rollup.
@@ -22,8 +18,7 @@ pub(crate) enum Guard {
     /// The rollup's holds for each value that the query lists for a column, or for the end of its range.
     Passes {
         values: Vec<Expr>,
-        kept: Arc<dyn PhysicalExpr>,
-        column: SchemaRef,
+        kept: OfOneColumn,
     },
 }
 
@@ -55,26 +50,16 @@ impl Guard {
         if !asked.is_equality() && is_lower_bound(&asked)? != is_lower_bound(&Comparison::of(kept, schema)?)? {
             return None;
         }
-        let column = Arc::new(Schema::new([Arc::clone(schema.field(schema.index_of_column(column).ok()?))]));
-        let alone = DFSchema::try_from(Arc::clone(&column)).ok()?;
-        let kept = create_physical_expr(kept, &alone, properties, &Default::default()).ok()?;
-        Some(Self::Passes { values: asked.any_of.into_iter().map(|(_, value)| value).collect(), kept, column })
+        let kept = OfOneColumn::new(kept, column, schema, properties)?;
+        Some(Self::Passes { values: asked.any_of.into_iter().map(|(_, value)| value).collect(), kept })
     }
 
     pub fn holds(&self, given: &[ScalarValue]) -> bool {
         match self {
             Self::Always => true,
             Self::Same { asked, kept } => with_values(asked, given).is_some_and(|asked| asked == *kept),
-            Self::Passes { values, kept, column } => {
-                let passing = || {
-                    let values: Vec<_> = values.iter().map(|it| value_in(it, given).cloned()).collect::<Option<_>>()?;
-                    let values = vec![ScalarValue::iter_to_array(values).ok()?];
-                    let values = RecordBatch::try_new(Arc::clone(column), values).ok()?;
-                    Some(
-                        kept.evaluate(&values).ok()?.into_array(values.num_rows()).ok()?.as_boolean_opt()?.true_count(),
-                    )
-                };
-                passing() == Some(values.len())
+            Self::Passes { values, kept } => {
+                values.iter().all(|value| value_in(value, given).and_then(|value| kept.at(value)) == Some(true.into()))
             }
         }
     }

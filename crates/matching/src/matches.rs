@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
 use datafusion::execution::SendableRecordBatchStream;
@@ -12,21 +13,24 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::{Result, TableId};
+use silt_core::{Error, Result, TableId};
 use silt_rollup::RollupDefinition;
 use silt_scan::leaf::SiltTable;
 use silt_sql::TimeZone;
+use silt_sql::error::from_datafusion;
 use silt_sql::functions::bitmaps::BITMAP_COUNT;
 use silt_sql::plan_walk::Walk;
 
+use crate::buckets::ValueSpan;
 use crate::choice::{ChosenPieces, DEAR_COST, Edge, NamedRollup, Piece, PieceChooser, RollupSlice};
-use crate::conditions::TimeWindow;
 use crate::fit::{Fit, PlanSettings};
 use crate::leaf::SubtotalsTable;
 use crate::rows::{TableRows, expanded, scans_under};
 use crate::split::{Branch, SplitAggregate, call_in};
 use crate::subtotals::every_row;
+use crate::thresholds::{LoneExtreme, reach_every_group};
 use crate::wanted::{Expense, WantedRollup};
+use crate::windows::Window;
 
 /// `EXPLAIN` gives reasons for this many views, those that lack least.
 const MAX_REASONS: usize = 3;
@@ -46,9 +50,11 @@ pub struct MatchedAggregate {
     pub table: TableId,
     joined: Vec<TableId>,
     split: Arc<SplitAggregate>,
-    windows: Vec<TimeWindow>,
-    /// The first has all the subtotals. Any others have them between them.
+    windows: Vec<Window>,
+    /// The first has all the subtotals.
     branches: Vec<Branch>,
+    /// These have them all between them. If each is a minimum or a maximum, one more follows, which only lists the groups.
+    narrowest: Range<usize>,
     settings: Arc<PlanSettings>,
     fits: Mutex<Vec<(Weak<RollupDefinition>, FitOfEachBranch)>>,
     /// The rollup that would suit each of the narrowest branches.
@@ -86,14 +92,15 @@ impl Matches {
                     continue;
                 };
                 let joined = scans.iter().enumerate().filter(|(other, _)| *other != at);
-                let narrow = Some(split.narrow_branches()).filter(|narrow| narrow.len() > 1);
+                let (branches, narrowest) = branches_of(&split);
                 aggregates.push(MatchedAggregate {
                     index: aggregates.len(),
                     path: path.clone(),
                     table,
                     joined: joined.filter_map(|(_, scan)| table_of(scan)).collect(),
-                    windows: TimeWindow::all_in(&split.rows.conditions, &split.rows.schema, zone),
-                    branches: [split.whole_branch()].into_iter().chain(narrow.into_iter().flatten()).collect(),
+                    windows: Window::all_in(&split.rows.conditions, &split.rows.schema, zone),
+                    branches,
+                    narrowest,
                     split: Arc::new(split),
                     settings: Arc::clone(&settings),
                     fits: Mutex::default(),
@@ -111,6 +118,16 @@ impl Matches {
             replaced(plan, &aggregate.path, aggregate.split.totals_plan(subtotals.clone())?)
         })
     }
+}
+
+fn branches_of(split: &SplitAggregate) -> (Vec<Branch>, Range<usize>) {
+    let narrow = Some(split.narrow_branches()).filter(|narrow| narrow.len() > 1);
+    let mut branches = [split.whole_branch()].into_iter().chain(narrow.into_iter().flatten()).collect_vec();
+    let narrowest = usize::from(branches.len() > 1)..branches.len();
+    if branches[narrowest.clone()].iter().all(|branch| LoneExtreme::of(split, branch).is_some()) {
+        branches.extend(Some(split.groups()).filter(|groups| !groups.is_empty()));
+    }
+    (branches, narrowest)
 }
 
 fn split(aggregate: &Aggregate, scan: &TableScan, above: Option<&Aggregate>) -> Option<SplitAggregate> {
@@ -183,12 +200,13 @@ impl MatchedAggregate {
     }
 
     /// Where a query with these values should have the subtotals from. `None` says to scan. The rollups must fit the table.
-    /// If that is dear either way, `learn` is told what would have helped.
+    /// If that is dear either way, `learn` is told what would have helped. A choice with thresholds must be [checked](Self::check).
     pub fn choose(
         &self,
         table: &SiltTable,
         rollups: &[NamedRollup],
         values: &[ScalarValue],
+        allows_thresholds: bool,
         learn: Option<&dyn Fn(Expense)>,
     ) -> Option<ChosenPieces> {
         let chooser = PieceChooser::new(table, &self.windows, values);
@@ -199,12 +217,17 @@ impl MatchedAggregate {
         let for_branch = |branch: usize| {
             let fits =
                 fits.iter().filter_map(|(rollup, fits)| Some((*rollup, Arc::clone(fits[branch].as_ref().ok()?))));
-            chooser.for_branch(branch, &fits.filter(|(_, fit)| fit.has_rows(values)).collect_vec())
+            let will_do = |fit: &Fit| fit.has_rows(values) && (allows_thresholds || fit.threshold(values).is_none());
+            chooser.for_branch(branch, &fits.filter(|(_, fit)| will_do(fit)).collect_vec())
+        };
+        let with_groups = |choice: ChosenPieces| match self.branches.get(self.narrowest.end) {
+            Some(_) if choice.has_thresholds => Some(choice.and(for_branch(self.narrowest.end)?)),
+            _ => Some(choice),
         };
         let counts_all =
             self.split.rows.conditions.is_empty() && self.split.subtotals.iter().all(|it| it.expr == every_row());
-        let apart = (1..self.branches.len()).map(for_branch).reduce(|a, b| Some(a?.and(b?))).flatten();
-        let cheapest = for_branch(0).into_iter().chain(apart).min_by_key(|choice| choice.cost);
+        let apart = (1..self.narrowest.end).map(for_branch).reduce(|a, b| Some(a?.and(b?))).flatten();
+        let cheapest = for_branch(0).into_iter().chain(apart).filter_map(with_groups).min_by_key(|choice| choice.cost);
         let choice = cheapest.filter(|choice| !chooser.prefers_scan(choice, counts_all));
         if let Some(learn) = learn.filter(|_| !counts_all)
             && choice.as_ref().map_or_else(|| chooser.rows_scanned(), |choice| choice.cost) >= DEAR_COST
@@ -217,17 +240,46 @@ impl MatchedAggregate {
         choice
     }
 
-    fn narrowest_branches(&self) -> Range<usize> {
-        usize::from(self.branches.len() > 1)..self.branches.len()
+    /// Fails if a threshold may have left out some group's minimum or maximum. `subtotals` are those of each piece.
+    pub fn check(&self, choice: &ChosenPieces, subtotals: &[Vec<RecordBatch>], values: &[ScalarValue]) -> Result<()> {
+        if !choice.has_thresholds {
+            return Ok(());
+        }
+        let pieces_of = |branch| choice.pieces.iter().zip(subtotals).filter(move |(piece, _)| piece.branch() == branch);
+        let thresholds_of = |branch| {
+            let slices =
+                pieces_of(branch).filter_map(|it| if let Piece::Slice(slice) = it.0 { Some(slice) } else { None });
+            (branch, slices.filter_map(|slice| slice.fit.threshold(values)).collect_vec())
+        };
+        let branches = choice.pieces.iter().map(Piece::branch).dedup().map(thresholds_of);
+        let (whole, partial): (Vec<_>, Vec<_>) = branches.partition(|(_, thresholds)| thresholds.is_empty());
+        assert!(!whole.is_empty() || self.split.groups().is_empty(), "some branch lists the groups");
+        for (branch, thresholds) in partial {
+            let is_scanned_too = |piece: &Piece| {
+                let is_same =
+                    |own: &Piece| matches!((own, piece), (Piece::Edge(a), Piece::Edge(b)) if a.region == b.region);
+                pieces_of(branch).any(|(own, _)| is_same(own))
+            };
+            let listing = whole.iter().take(1).flat_map(|&(whole, _)| pieces_of(whole));
+            let listed = listing.filter(|(piece, _)| !is_scanned_too(piece)).flat_map(|(_, rows)| rows).collect();
+            let found = pieces_of(branch).flat_map(|(_, rows)| rows).collect();
+            if !reach_every_group(&thresholds, &self.split, found, listed).map_err(from_datafusion)? {
+                return Err(Error::retry("some group has no value past a rollup's threshold"));
+            }
+        }
+        Ok(())
     }
 
     fn wanted_for(&self, branch: usize, values: Option<&[ScalarValue]>) -> Option<WantedRollup> {
-        WantedRollup::of(&self.split, &self.windows, &self.branches[branch], &self.settings.zone, values)
+        let (branch, has_only_extremes) = (&self.branches[branch], self.narrowest.end < self.branches.len());
+        // A threshold is of no use unless another rollup lists the groups.
+        let extreme = LoneExtreme::of(&self.split, branch).filter(|_| !has_only_extremes);
+        WantedRollup::of(&self.split, &self.windows, branch, extreme, &self.settings.zone, values)
     }
 
     fn wanted(&self) -> &[(usize, Arc<WantedRollup>)] {
         let wanted = |at| Some((at, Arc::new(self.wanted_for(at, None)?)));
-        self.wanted.get_or_init(|| self.narrowest_branches().map(wanted).collect::<Option<_>>().unwrap_or_default())
+        self.wanted.get_or_init(|| self.narrowest.clone().map(wanted).collect::<Option<_>>().unwrap_or_default())
     }
 
     /// The subtotals of one slice, at the table's snapshot.
@@ -241,19 +293,12 @@ impl MatchedAggregate {
     }
 
     /// The plan for edges of this kind, in a query that has so many placeholders. Its rows are for [`Self::subtotals_of`].
-    pub fn edge_plan(
-        &self,
-        &Edge { kind: (branch, window), .. }: &Edge,
-        placeholders: usize,
-    ) -> DataFusionResult<LogicalPlan> {
-        self.split.edge_plan(&self.branches[branch], &self.windows[window], placeholders)
+    pub fn edge_plan(&self, edge: &Edge, placeholders: usize) -> DataFusionResult<LogicalPlan> {
+        let ends = edge.comparisons(self.windows.len()).map(|(at, op)| (&self.windows[at], op)).collect_vec();
+        self.split.edge_plan(&self.branches[edge.kind.0], &ends, placeholders)
     }
 
-    pub fn subtotals_of(
-        &self,
-        edge: &Edge,
-        rows: &datafusion::arrow::array::RecordBatch,
-    ) -> DataFusionResult<datafusion::arrow::array::RecordBatch> {
+    pub fn subtotals_of(&self, edge: &Edge, rows: &RecordBatch) -> DataFusionResult<RecordBatch> {
         self.split.padded(&self.branches[edge.kind.0], rows.columns())
     }
 
@@ -263,11 +308,19 @@ impl MatchedAggregate {
 
     /// The lines of `EXPLAIN` for a choice.
     pub fn describe(&self, choice: &ChosenPieces) -> Vec<String> {
+        let span = |region: &[ValueSpan], at: usize| match &self.windows[at] {
+            window if at == 0 && window.is_of_times() => window.describe(region[at]),
+            window => format!(", for {}{}", window.column.name, window.describe(region[at])),
+        };
         let line = |piece: &Piece| match piece {
-            Piece::Slice(RollupSlice { rollup: (view, _), buckets, cells, .. }) => {
-                format!("Rollup {view} is used{buckets}: about {cells} cells")
+            Piece::Slice(RollupSlice { rollup: (view, _), fit, region, cells, .. }) => {
+                let spans = fit.windows.iter().map(|key| span(region, key.window)).join("");
+                format!("Rollup {view} is used{spans}: about {cells} cells")
             }
-            Piece::Edge(edge) => format!("Edge of {} is scanned{}", self.split.rows.scan.table_name, edge.span),
+            Piece::Edge(edge) => {
+                let spans = (0..self.windows.len()).map(|at| span(&edge.region, at)).join("");
+                format!("Edge of {} is scanned{spans}", self.split.rows.scan.table_name)
+            }
         };
         choice.pieces.iter().map(line).collect()
     }
@@ -275,10 +328,13 @@ impl MatchedAggregate {
     /// The lines of `EXPLAIN` if there was no choice.
     pub fn reasons(&self, table: &SiltTable, rollups: &[NamedRollup], values: &[ScalarValue]) -> Vec<String> {
         let chooser = PieceChooser::new(table, &self.windows, values);
+        let everything = vec![ValueSpan::default(); self.windows.len()];
         let lacks_in_branch = |branch: usize, rollup: &NamedRollup| match &self.fits_of(rollup.1.definition())[branch] {
             Err(lacks) => lacks.clone(),
-            Ok(fit) if !fit.has_rows(values) => vec!["its conditions leave out rows that the query needs".to_owned()],
-            Ok(fit) => match fit.request(values, Default::default()).and_then(|all| rollup.1.cells_visited(&all)) {
+            Ok(fit) if !fit.has_rows(values) || fit.threshold(values).is_some() => {
+                vec!["its conditions leave out rows that the query needs".to_owned()]
+            }
+            Ok(fit) => match fit.request(values, &everything).and_then(|all| rollup.1.cells_visited(&all)) {
                 None => vec!["it is being built, or is suspended".to_owned()],
                 Some(_) if chooser.for_branch(branch, &[(rollup, Arc::clone(fit))]).is_none() => {
                     vec!["the window holds none of its buckets whole".to_owned()]
@@ -289,7 +345,8 @@ impl MatchedAggregate {
         let lacks_of = |view: &Arc<str>| {
             let own = || rollups.iter().filter(|rollup| rollup.0 == *view);
             let lacks = self
-                .narrowest_branches()
+                .narrowest
+                .clone()
                 .filter_map(|branch| own().map(|it| lacks_in_branch(branch, it)).min_by_key(Vec::len));
             lacks.flatten().unique().collect_vec()
         };

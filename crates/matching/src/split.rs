@@ -13,19 +13,21 @@ use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, Filter, LogicalPlan, Projection, TableScanBuilder, ident, lit,
+    Aggregate, Expr, ExprSchemable, Filter, LogicalPlan, Operator, Projection, TableScanBuilder, binary_expr, ident,
+    lit,
 };
 use itertools::Itertools;
 use silt_sql::functions::sum::EXACT_SUM;
 use silt_sql::plan_walk::Walk;
 
-use crate::conditions::{TimeWindow, placeholder};
+use crate::conditions::placeholder;
 use crate::leaf::SubtotalsTable;
 use crate::rows::TableRows;
 use crate::subtotals::{
     Additive, Grouped, NeededSubtotals, QUALIFIER, Subtotal, SubtotalKind, column_name, every_row, null_filter,
     unguarded,
 };
+use crate::windows::Window;
 
 /// Some of the subtotals, by their places, which come from one source together. Those that are grouped by come first.
 pub(crate) type Branch = Vec<usize>;
@@ -97,11 +99,17 @@ impl SplitAggregate {
         self.branch_of(0..self.subtotals.len())
     }
 
+    /// The keys that every branch has.
+    pub fn groups(&self) -> Branch {
+        let keys = self.subtotals.iter().positions(|subtotal| subtotal.kind == SubtotalKind::Key);
+        keys.filter(|&at| Some(at) != self.distinct_key).collect()
+    }
+
     /// A branch for the counts and sums, and one for each column whose single values are needed. A rollup that has several of
     /// those columns as keys would be nearly as big as its table.
     pub fn narrow_branches(&self) -> Vec<Branch> {
-        let is_common = |at: &usize| self.subtotals[*at].kind == SubtotalKind::Key && Some(*at) != self.distinct_key;
-        let (common, others): (Vec<_>, Vec<_>) = (0..self.subtotals.len()).partition(is_common);
+        let common = self.groups();
+        let others = (0..self.subtotals.len()).filter(|at| !common.contains(at)).collect_vec();
         let counted = |at: &usize| match &self.subtotals[*at] {
             Subtotal { kind: SubtotalKind::Additive(_), .. } => BTreeSet::new(),
             // It is what is shown for a key, so it adds few cells or none.
@@ -132,9 +140,9 @@ impl SplitAggregate {
         Ok(RecordBatch::try_new(Arc::clone(&self.schema), columns)?)
     }
 
-    /// A plan whose first columns are a branch, of the table's rows in a part of a window. The first and last times of that part
-    /// are two more placeholders, after the `placeholders` that the query has.
-    pub fn edge_plan(&self, branch: &Branch, window: &TimeWindow, placeholders: usize) -> Result<LogicalPlan> {
+    /// A plan whose first columns are a branch, of the table's rows in a region. Each of `ends` compares a window's column with one
+    /// more placeholder, after the `placeholders` that the query has. They take the place of those windows' own conditions.
+    pub fn edge_plan(&self, branch: &Branch, ends: &[(&Window, Operator)], placeholders: usize) -> Result<LogicalPlan> {
         let (mut keys, mut calls) = (Vec::new(), Vec::new());
         for &at in branch {
             let Subtotal { kind, expr } = &self.subtotals[at];
@@ -169,10 +177,12 @@ impl SplitAggregate {
         let has_rows = keys.is_empty().then(|| ident("edge rows").gt(lit(0_i64)));
         calls.extend(has_rows.iter().map(|_| count_udaf().call(vec![every_row()]).alias("edge rows")));
 
-        let time = Expr::Column(window.column.clone());
-        let [first, last] = [0, 1].map(|end| placeholder(placeholders + end, &window.ty));
-        let others = self.rows.conditions.iter().enumerate().filter(|(at, _)| !window.conditions.contains(at));
-        let mut conditions = vec![time.clone().gt_eq(first), time.lt_eq(last)];
+        let bound = |(at, (window, op)): (usize, &(&Window, Operator))| {
+            binary_expr(window.column.clone().into(), *op, placeholder(placeholders + at, &window.ty))
+        };
+        let is_replaced = |at: &usize| ends.iter().any(|(window, _)| window.conditions.contains(at));
+        let others = self.rows.conditions.iter().enumerate().filter(|(at, _)| !is_replaced(at));
+        let mut conditions = ends.iter().enumerate().map(bound).collect_vec();
         conditions.extend(others.map(|(_, condition)| condition.clone()));
 
         let read = conditions.iter().chain(&keys).chain(&calls).flat_map(Expr::column_refs);

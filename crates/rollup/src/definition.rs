@@ -10,11 +10,11 @@ use datafusion::arrow::compute::{cast, filter_record_batch, is_not_null};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
 use datafusion::arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::cast::as_boolean_array;
-use datafusion::common::{DFSchema, Result as DataFusionResult, exec_datafusion_err, internal_err};
+use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, exec_datafusion_err, internal_err};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use datafusion::logical_expr::execution_props::ExecutionProps;
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::StreamExt;
@@ -205,6 +205,14 @@ impl RollupDefinition {
 impl RollupShape {
     pub fn lists(&self) -> [&[Expr]; 4] {
         [&self.conditions, &self.keys, &self.counts, &self.sums]
+    }
+
+    /// Its first condition, if that only leaves out the rows from before some time. Also that column, and that time.
+    pub fn start(&self) -> Option<(&Expr, &str, i64)> {
+        let condition = self.conditions.first()?;
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::GtEq, right }) = condition else { return None };
+        let &ScalarValue::TimestampMicrosecond(since, _) = right.as_literal()? else { return None };
+        Some((condition, &left.try_as_col()?.name, since?))
     }
 
     /// The measure that counts this expression.

@@ -18,13 +18,14 @@ use metrics::counter;
 use serde::{Deserialize, Serialize};
 use silt_cells::{CellRun, RollupCells, RowChange};
 use silt_core::catalog::Member;
-use silt_core::{PartId, Result, TableId};
+use silt_core::{PartId, Result};
 use silt_exec::distributed::{CallPatience, Router};
 use silt_host::rpc::{Lane, Request};
 use silt_scan::leaf::{PartSlice, PlannedBlock, ScanExec, ScanSpec, SiltTable};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 
 use crate::context::RollupContext;
+use crate::definition::RollupDefinition;
 use crate::key::RollupKey;
 use crate::summing::{CellRecipe, ChangeSum, merge_due};
 
@@ -57,10 +58,17 @@ impl Request for SumDifference {
     type Reply = Vec<Bytes>;
 }
 
-/// Every part of a table that has live rows.
-pub(crate) async fn parts_at(reader: &TableReader, snapshot: &ReadSnapshot, table: TableId) -> Result<Arc<ScanSpec>> {
-    let table = SiltTable::from_provider(SiltTable::provider(reader, snapshot, table)?);
-    table.expect("it was made as one").prune(&[]).boxed().await
+/// Every part of a table that has live rows, unless they are all from before the rollup's start.
+pub(crate) async fn parts_at(
+    reader: &TableReader,
+    snapshot: &ReadSnapshot,
+    rollup: &RollupDefinition,
+) -> Result<Arc<ScanSpec>> {
+    let table = SiltTable::from_provider(SiltTable::provider(reader, snapshot, rollup.table)?);
+    let table = table.expect("it was made as one");
+    // The condition goes by a name, which may be another column's in this snapshot.
+    let start = rollup.shape().start().filter(|_| rollup.fits(&table)).map(|(condition, ..)| condition.clone());
+    table.prune(start.as_slice()).boxed().await
 }
 
 impl PlainDifference {

@@ -22,6 +22,8 @@ pub struct AutoRollup {
     /// The memory that it was expected to take.
     pub expected_bytes: u64,
     pub lease: RollupLease,
+    /// How far its queries look back, if it has only recent rows. Its first condition then says since when.
+    pub reach_micros: Option<i64>,
 }
 
 /// The query nodes that use a rollup renew this now and then.

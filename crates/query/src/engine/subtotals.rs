@@ -126,10 +126,7 @@ impl Answering<'_> {
             if let Some((table, rollups)) = self.tables.0.iter().find(|(table, _)| table.id() == aggregate.table)
                 && !answered.iter().any(|earlier| aggregate.is_within(&matches.aggregates[earlier.aggregate]))
             {
-                match self.choose(aggregate, table, rollups) {
-                    Some(choice) => answered.extend(self.subtotals(aggregate, table, &choice).await),
-                    None => self.note(|| aggregate.reasons(table, rollups, self.values())),
-                }
+                answered.extend(self.chosen_subtotals(aggregate, table, rollups).await);
             }
         }
         if answered.is_empty() {
@@ -149,10 +146,25 @@ impl Answering<'_> {
         Some((bound.plan.clone(), Some(bound)))
     }
 
-    fn choose(&self, aggregate: &MatchedAggregate, table: &SiltTable, rollups: &[NamedRollup]) -> Option<ChosenPieces> {
+    async fn chosen_subtotals(
+        &self,
+        aggregate: &MatchedAggregate,
+        table: &Arc<SiltTable>,
+        rollups: &[NamedRollup],
+    ) -> Option<SubtotalsTable> {
         let demands = self.demands.filter(|_| !self.allowed.is_dry_run);
         let learn = demands.map(|demands| |expense| demands.record(table.id(), expense));
-        aggregate.choose(table, rollups, self.values(), learn.as_ref().map(|learn| learn as _))
+        for allows_thresholds in [true, false] {
+            let choice =
+                aggregate.choose(table, rollups, self.values(), allows_thresholds, learn.as_ref().map(|it| it as _));
+            let Some(choice) = choice else { break };
+            let subtotals = self.subtotals(aggregate, table, &choice).await;
+            if subtotals.is_some() || !choice.has_thresholds {
+                return subtotals;
+            }
+        }
+        self.note(|| aggregate.reasons(table, rollups, self.values()));
+        None
     }
 
     fn values(&self) -> &[ScalarValue] {
@@ -174,7 +186,9 @@ impl Answering<'_> {
         let memory = MemoryConsumer::new("the subtotals from rollups").register(self.context.memory_pool());
         let pieces = if self.allowed.is_dry_run { &[] } else { &choice.pieces[..] };
         let pieces = Vec::from_iter(pieces.iter().map(|piece| self.read(aggregate, table, piece, &memory)));
-        match try_join_all(pieces).await {
+        let checked = |rows: Vec<_>| aggregate.check(choice, &rows, self.values()).map(|()| rows);
+        match try_join_all(pieces).await.and_then(|rows| if self.allowed.is_dry_run { Ok(rows) } else { checked(rows) })
+        {
             Ok(rows) => {
                 self.note(|| aggregate.describe(choice));
                 Some(aggregate.no_subtotals().with_rows(rows.concat(), memory))

@@ -230,12 +230,12 @@ impl Upkeep {
     /// Makes the cells at a new snapshot by the plain difference, from an anchor or from nothing.
     pub(super) async fn bridge(&self, from: Option<Anchor>) -> Result<Anchor> {
         let reader = &self.context.reader;
-        let table = self.recipe.definition.table;
+        let definition = &self.recipe.definition;
         let (snapshot, _) = self.snapshot().await?;
-        let parts = parts_at(reader, &snapshot, table).await?;
+        let parts = parts_at(reader, &snapshot, definition).await?;
         let mut start = (self.recipe.no_cells(), PlainDifference::from_nothing(&parts));
         if let Some(anchor) = &from {
-            let difference = PlainDifference::between(&*parts_at(reader, &anchor.snapshot, table).await?, &parts);
+            let difference = PlainDifference::between(&*parts_at(reader, &anchor.snapshot, definition).await?, &parts);
             if difference.beats_a_build_of(&parts) {
                 start = (RollupCells::clone(&anchor.cells), difference);
             }

@@ -165,10 +165,10 @@ impl Upkeep {
         let Some((last, checkpoint)) = newest else { return Ok(None) };
         let catalog = self.context.past_catalogs.read(reader.store(), reader.cores(), &checkpoint).await?;
         let then = reader.kept(Snapshot::of_checkpoint(checkpoint.lsn, catalog));
-        let table = self.recipe.definition.table;
-        let parts = parts_at(reader, &now, table).await?;
+        let definition = &self.recipe.definition;
+        let parts = parts_at(reader, &now, definition).await?;
         drop(now);
-        if !PlainDifference::between(&*parts_at(reader, &then, table).await?, &parts).beats_a_build_of(&parts) {
+        if !PlainDifference::between(&*parts_at(reader, &then, definition).await?, &parts).beats_a_build_of(&parts) {
             return Ok(None);
         }
         let turn = self.context.store_permits.acquire().await;

@@ -84,7 +84,7 @@ async fn a_rollup_that_is_no_longer_used_is_dropped() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_condition_whose_value_never_changes_need_not_be_a_key() {
     let (_cluster, client) = with_table("").await;
-    let sql = |rider| format!("SELECT count(*) FROM trips WHERE rider > {rider}");
+    let sql = |rider| format!("SELECT count(*) FROM trips WHERE rider % 300000 > {rider}");
     let scanned =
         async |rider| rows(&client, &format!("SET silt.reuse_aggregates = off; {}; RESET ALL", sql(rider))).await;
     let expected = scanned(1000).await;
@@ -108,4 +108,71 @@ async fn a_sum_of_a_nullable_column_gets_a_rollup() {
         (rows(&client, LISTED).await == ["auto_0|trips|ready|t"]).then_some(())
     })
     .await;
+}
+
+/// Asks a query, and checks it against a scan, until its plan has this text. Returns that plan.
+async fn ask_until_planned(client: &Client, sql: impl Fn(usize) -> String, wanted: &str) -> String {
+    let mut round = 0;
+    eventually(wanted, async || {
+        round += 1;
+        let scanned = rows(client, &format!("SET silt.reuse_aggregates = off; {}; RESET ALL", sql(round))).await;
+        assert_eq!(rows(client, &sql(round)).await, scanned);
+        Some(rows(client, &format!("EXPLAIN ANALYZE {}", sql(round))).await.join("\n"))
+            .filter(|plan| plan.contains(wanted))
+    })
+    .await
+}
+
+async fn rollup_bytes(client: &Client) -> u64 {
+    rows(client, "SELECT sum(bytes) FROM silt.rollups").await[0].parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_of_many_values_gets_bins() {
+    let (_cluster, client) = with_table("").await;
+    let sql = |round| format!("SELECT kind, sum(fare) FROM trips WHERE rider > {} GROUP BY 1 ORDER BY 1", 1000 + round);
+    let plan = ask_until_planned(&client, sql, "Rollup auto_0 is used, for rider from").await;
+    assert!(plan.contains("Edge of trips is scanned, for rider from"), "{plan}");
+    assert!(rollup_bytes(&client).await < 100_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_maximum_of_many_values_gets_a_threshold() {
+    let (_cluster, client) = with_table(",engine.rollup_bytes=16MiB").await;
+    let sql = |round| {
+        format!("SELECT kind, count(*), max(rider) FROM trips WHERE city = {} GROUP BY 1 ORDER BY 1", round % 3)
+    };
+    ask_until_planned(&client, sql, "Rollup auto_1 is used").await;
+    assert!(rollup_bytes(&client).await < 500_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_reaches_back_only_as_far_as_its_queries_and_moves_on_with_them() {
+    // With so little memory, no size is negligible.
+    let (_cluster, client) = with_table(",engine.max_rollup_idle_time=30s,engine.rollup_bytes=8MiB").await;
+    let append = async |ids: &str| {
+        let values = "g, to_timestamp_micros(g * 1000000), g % 9, g % 4, g % 23";
+        rows_with_retry(&client, &format!("INSERT INTO trips SELECT {values} FROM generate_series({ids}::bigint) g"))
+            .await;
+        rows(&client, "CHECKPOINT").await;
+    };
+    let since = |day: u32, round: usize| {
+        let window = format!("at >= '1970-01-{day:02} 03:57:00.{round:06}+00'");
+        format!(
+            "SELECT date_trunc('day', at), city, kind, rider, count(*) FROM trips WHERE {window} GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3, 4"
+        )
+    };
+    let start = async || {
+        let plan = rows(&client, &format!("EXPLAIN {}", since(2, 0))).await;
+        plan.into_iter().find(|line| line.starts_with("Rollup")).unwrap()
+    };
+    append("1, 900000").await;
+    ask_until_planned(&client, |round| since(6, round), "Rollup auto_0 is used").await;
+    assert!(start().await.starts_with("Rollup auto_0 is used from 1970-01-06 00:00:00"), "{}", start().await);
+
+    append("900001, 1400000").await;
+    ask_until_planned(&client, |round| since(12, round), "Rollup auto_1 is used").await;
+    eventually("the old one to go", async || (rows(&client, LISTED).await.len() == 1).then_some(())).await;
+    assert!(start().await.starts_with("Rollup auto_1 is used from 1970-01-11"), "{}", start().await);
+    ask_until_planned(&client, |round| since(10, round), "Edge of trips").await;
 }

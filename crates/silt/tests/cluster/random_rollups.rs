@@ -35,6 +35,12 @@ const CALLS: [&str; 14] = [
     "sum(#)", "sum(#)", "avg(#)", "avg(#)", "count(#)", "min(#)", "max(#)", "count(DISTINCT #)", "sum(# / 2 - 1)",
     "sum(#) FILTER (WHERE id % 3 = 0)", "max(#) FILTER (WHERE id % 2 = 0)", "sum(coalesce(#, 0))", "bool_or(# > 5)", "min(#::float8)",
 ];
+/// The last two are no bins, nor are the two before them if there are nulls.
+#[rustfmt::skip]
+const BINS: [&str; 8] = [
+    "#", "round(#::numeric, -1)", "floor(#::numeric / 4) * 4", "width_bucket(#::numeric, -5, 120, 9)",
+    "least(round(#::numeric, -1), 50)", "greatest(trunc(#::numeric / 3), 1)", "trunc(#::numeric) % 7", "abs(round(#::numeric, -1))",
+];
 
 struct Schema {
     time_type: &'static str,
@@ -43,12 +49,15 @@ struct Schema {
     has_nulls: bool,
 }
 
+#[derive(Clone)]
 struct View {
     keys: Vec<usize>,
     bucket: Option<usize>,
     has_shop: bool,
     calls: Vec<String>,
     condition: Option<String>,
+    /// A measure, and bins of it.
+    bins: Option<(&'static str, String)>,
 }
 
 impl Schema {
@@ -159,7 +168,24 @@ impl View {
                 2 => Some(format!("at >= {}", schema.time(false, values))),
                 _ => None,
             },
+            bins: None,
         }
+    }
+
+    /// One with bins, and others that have only the large or the small values of that measure.
+    fn with_ranges(schema: &Schema, random: &mut StdRng) -> Vec<Self> {
+        let (base, measure) = (Self::new(schema, random), *["m0", "m1"].choose(random).unwrap());
+        let calls = ["count(*)", "sum(#)", "max(#)", "min(#)"].map(|call| call.replace('#', measure));
+        let past = |call: usize, threshold| Self {
+            calls: vec![calls[call].clone(); 2],
+            condition: Some(format!("{measure} {threshold}")),
+            ..base.clone()
+        };
+        let mut binned = || {
+            let bins = Some((measure, BINS.choose(random).unwrap().replace('#', measure)));
+            Self { calls: calls[..2].to_vec(), condition: None, bins, ..base.clone() }
+        };
+        vec![binned(), binned(), past(2, "> 5"), past(3, "<= 60")]
     }
 
     fn sql(&self, bucket: Option<usize>, random: &mut StdRng) -> String {
@@ -167,6 +193,7 @@ impl View {
         let mut keys = Vec::from_iter(self.keys.iter().map(|key| format!("k{key}")));
         keys.extend(bucket.map(|at| BUCKETS[at].to_owned()));
         keys.extend(self.has_shop.then(|| if is_joined { "town" } else { "shop" }.to_owned()));
+        keys.extend(self.bins.iter().map(|(_, bins)| bins.clone()));
         keys.shuffle(random);
         let from = if is_joined { "facts JOIN shops USING (shop)" } else { "facts" };
         select(&keys, &self.calls, from, self.condition.as_slice())
@@ -200,6 +227,15 @@ impl View {
                     let time = if subject == "at" { time } else { format!("{}'", &time[..11]) };
                     conditions.push(format!("{subject} {} {time}", operators.choose(shape).unwrap()));
                 }
+            }
+        }
+        if let Some((measure, _)) = self.bins {
+            calls.extend(["max", "min"].iter().filter(|_| shape.random_bool(0.3)).map(|it| format!("{it}({measure})")));
+            for (operators, bounds) in [([">=", ">"], [-31, -5, 0, 2, 4, 45]), (["<", "<="], [5, 7, 8, 55, 120, 40000])]
+            {
+                let (operator, fraction) = (operators.choose(shape).unwrap(), ["", "", ".25"].choose(shape).unwrap());
+                let bound = format!("{measure} {operator} {}{fraction}", bounds.choose(values).unwrap());
+                conditions.extend(shape.random_bool(0.5).then_some(bound));
             }
         }
         let mut from = "facts";
@@ -258,14 +294,14 @@ async fn outcome(client: &Client, reuse: &str, sql: &str) -> Result<Vec<String>,
 }
 
 /// Returns how many queries read a rollup.
-async fn compare_in_schema(cluster: &Cluster, seed: u64) -> usize {
+async fn compare_in_schema(cluster: &Cluster, seed: u64, views: fn(&Schema, &mut StdRng) -> Vec<View>) -> usize {
     let random = &mut StdRng::seed_from_u64(seed);
     let schema = Schema::new(seed, random);
     let (writer, reader) = (cluster.client(0).await, cluster.client(1).await);
     rows(&writer, &schema.create()).await;
     rows(&writer, &schema.fill(&format!("1, {ROWS}"), 0)).await;
     rows(&writer, "CHECKPOINT").await;
-    let views = Vec::from_iter((0..VIEWS).map(|_| View::new(&schema, random)));
+    let views = views(&schema, random);
     for (at, view) in views.iter().enumerate() {
         rows(&writer, &format!("CREATE MATERIALIZED VIEW v{at} AS {}", view.sql(view.bucket, random))).await;
         if view.bucket.is_some() && random.random_bool(0.5) {
@@ -329,11 +365,27 @@ async fn random_queries_give_the_same_answers_with_rollups() {
     let seeds = std::env::var("SILT_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
     let mut used = 0;
     for seed in 0..seeds {
-        used += compare_in_schema(&cluster, seed).await;
+        used +=
+            compare_in_schema(&cluster, seed, |schema, random| (0..VIEWS).map(|_| View::new(schema, random)).collect())
+                .await;
     }
     let given_up = cluster.metric("query-2", "silt_rollup_fallbacks_total").await as usize;
     let asked = seeds as usize * SHAPES * 3;
     println!("of {asked} queries, {used} read a rollup, and {given_up} gave it up");
     assert!(used > asked / 2 + given_up);
     assert!(cluster.metric("query-2", "silt_rollup_edges_total").await > asked as f64 / 10.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_ranges_and_extremes_give_the_same_answers_with_bins_and_thresholds() {
+    let cluster = Cluster::with(&["--set=fold.scheduler_interval=100ms"]).await;
+    let seeds = std::env::var("SILT_SEEDS").map_or(5, |seeds| seeds.parse().unwrap());
+    let mut used = 0;
+    for seed in 0..seeds {
+        used += compare_in_schema(&cluster, seed, View::with_ranges).await;
+    }
+    let given_up = cluster.metric("query-2", "silt_rollup_fallbacks_total").await as usize;
+    let asked = seeds as usize * SHAPES * 3;
+    println!("of {asked} queries, {used} read a rollup, and {given_up} gave it up");
+    assert!(used > asked / 2 + given_up);
 }

@@ -204,3 +204,87 @@ async fn a_view_may_join_its_table_to_others_by_their_keys() {
     let by_other = "CREATE MATERIALIZED VIEW refused AS SELECT count(*) FROM sales JOIN shops ON rate = units";
     assert_eq!(error_code(&client, by_other).await, "0A000");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_takes_its_whole_bins_from_a_rollup() {
+    let by = |name: &str, key: &str| {
+        format!(
+            "{name} AS SELECT date_trunc('hour', at) AS at, {key} AS bin, shop, sum(units) AS units FROM sales GROUP BY 1, 2, 3"
+        )
+    };
+    let (cluster, client) = with_views(&[&by("bins", "cents / 400")]).await;
+    let sql = "SELECT shop, sum(units) FROM sales WHERE at >= '2027-01-02 09:41' AND cents > 200 GROUP BY 1";
+    let pieces = [
+        "Rollup bins is used from 2027-01-02 10:00:00, for cents from 400",
+        "Edge of sales is scanned from 2027-01-02 09:41:00 before 2027-01-02 10:00:00, for cents from 201",
+        "Edge of sales is scanned from 2027-01-02 10:00:00, for cents from 201 before 400",
+    ];
+    assert_eq!(notes(&client, sql).await, pieces);
+    assert!(is_answered(&cluster, &client, sql).await);
+    let whole = "SELECT sum(units) FROM sales WHERE cents BETWEEN 400 AND 1199";
+    assert_eq!(notes(&client, whole).await, ["Rollup bins is used, for cents from 400 before 1200"]);
+    assert!(is_answered(&cluster, &client, whole).await);
+
+    let ids = |name, key| format!("{name} AS SELECT {key} AS bin, count(*) AS n FROM sales GROUP BY 1");
+    create_views(&client, &[&ids("coarse", "id / 1000"), &ids("fine", "id / 10")]).await;
+    let sql = "SELECT count(*) FROM sales WHERE id >= 1950";
+    assert_eq!(
+        notes(&client, sql).await,
+        ["Rollup coarse is used, for id from 2000", "Rollup fine is used, for id from 1950 before 2000"]
+    );
+    assert!(is_answered(&cluster, &client, sql).await);
+
+    let prices = "ALTER TABLE sales ADD COLUMN price NUMERIC(8, 2)";
+    rows(&client, &format!("DROP MATERIALIZED VIEW bins; {prices}")).await;
+    rows(&client, "UPDATE sales SET price = nullif(id % 1000 - 200, 7) * 0.05, cents = nullif(cents, 0)").await;
+    for (key, condition, is_used) in [
+        ("date_trunc('day', zoned)", "zoned < '2027-01-05 11:30+00'", true),
+        ("least(id / 100, 10 + id / 1000, 15)", "id >= 250 AND id < 7500", true),
+        ("greatest(buyer / 3 * 3 - 1, buyer / 2)", "buyer > 2.5", true),
+        ("floor(price)", "price > -3.125 AND price <= 20", true),
+        ("floor(price / 10) * 10", "price >= 4.5", true),
+        ("round(price, -1)", "price < 25", true),
+        ("price::int", "price >= 0.5", true),
+        ("width_bucket(price, 0, 30, 7)", "price >= 3", true),
+        ("width_bucket(cents, 0, 1000, 4)", "cents >= 300", true),
+        ("width_bucket(price, 30, 0, 7)", "price >= 3", false),
+        ("least(cents / 400, 2)", "cents >= 300", false),
+        ("abs(round(price))", "price >= 3", false),
+    ] {
+        create_views(&client, &[&by("bins", key)]).await;
+        let sql = format!("SELECT count(*), sum(units) FROM sales WHERE at >= '2027-01-01 09:41' AND {condition}");
+        assert_eq!(is_answered(&cluster, &client, &sql).await, is_used, "{key}: {:?}", notes(&client, &sql).await);
+        rows(&client, "DROP MATERIALIZED VIEW bins").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_of_the_large_values_has_the_maximum_unless_some_group_has_none() {
+    let (cluster, client) = with_views(&[
+        "large AS SELECT shop, at::date AS day, max(cents) AS most FROM sales WHERE cents >= 1001 GROUP BY 1, 2",
+    ])
+    .await;
+    let by_shop = "SELECT shop, max(cents) FROM sales WHERE at >= '2027-01-02 09:41' GROUP BY 1";
+    assert!(is_answered(&cluster, &client, "SELECT max(cents) FROM sales WHERE shop = 3").await);
+    assert!(!is_answered(&cluster, &client, "SELECT min(cents) FROM sales WHERE shop = 3").await);
+    assert!(!is_answered(&cluster, &client, by_shop).await, "nothing says which shops there are");
+    create_views(&client, &["counts AS SELECT shop, at::date AS day, count(*) AS n FROM sales GROUP BY 1, 2"]).await;
+    let queries = [
+        by_shop,
+        "SELECT town, count(*), max(cents) FROM sales JOIN shops USING (shop) GROUP BY 1",
+        "SELECT max(cents) FILTER (WHERE shop = 3) FROM sales",
+    ];
+    for (change, is_enough) in [
+        ("DELETE FROM sales WHERE shop = 3 AND cents = 1200", true),
+        ("DELETE FROM sales WHERE shop = 3 AND cents = 1100", false),
+        ("UPDATE sales SET cents = 1001, shop = 3 WHERE id = 9000", true),
+    ] {
+        rows(&client, change).await;
+        for sql in queries {
+            assert_eq!(is_answered(&cluster, &client, sql).await, is_enough, "{change}; {sql}");
+        }
+    }
+    // The first day has one small row in the window, which is scanned anyway.
+    let by_day = "SELECT at::date, max(cents) FROM sales WHERE at >= '2027-01-01 23:59' GROUP BY 1";
+    assert!(is_answered(&cluster, &client, by_day).await);
+}

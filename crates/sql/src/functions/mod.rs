@@ -8,6 +8,7 @@ pub mod aggregates;
 pub mod arithmetic;
 pub mod array_order;
 pub mod arrays;
+pub mod bins;
 pub mod bitmaps;
 pub mod bpchar;
 pub mod casts;

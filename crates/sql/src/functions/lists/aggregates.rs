@@ -8,7 +8,7 @@ use super::List;
 use crate::functions::aggregates::{buckets, collected, digest, offsets, statistics};
 use crate::functions::overloads::Returns;
 use crate::functions::signature::Type;
-use crate::functions::{bitmaps, decimal_keys, extremes, intervals, records, sliding, sum};
+use crate::functions::{bins, bitmaps, decimal_keys, extremes, intervals, records, sliding, sum};
 use crate::types::NUMERIC;
 
 pub(super) fn list(list: &mut List) {
@@ -43,6 +43,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
     list.internal("range_key threshold").scalars([decimal_keys::RANGE_KEY.clone(), decimal_keys::THRESHOLD.clone()]);
     list.internal("interval_key").scalars([intervals::INTERVAL_KEY.clone()]);
+    list.internal("bin_of").scalars([bins::BIN_OF.clone()]);
     list.internal("joined with_separator joined_pairs percentile_of discrete_percentile_of mode_of total_in_order")
         .scalars(collected::all());
     list.internal("record record_is_null record_is_not_null").scalars(records::all());
