@@ -140,6 +140,18 @@ impl Sql {
         Ok(rows.collect())
     }
 
+    /// The same as text, in sorted order.
+    pub async fn sorted_lines(&self, statements: &str) -> SqlResult<Vec<String>> {
+        let mut lines = Vec::new();
+        for message in self.0.simple_query(statements).await? {
+            if let SimpleQueryMessage::Row(row) = message {
+                lines.push(Vec::from_iter((0..row.len()).map(|column| row.get(column).unwrap_or("null"))).join("|"));
+            }
+        }
+        lines.sort();
+        Ok(lines)
+    }
+
     /// The row count of one statement, sent by the extended protocol.
     pub async fn count(&self, statement: &str) -> SqlResult<u64> {
         self.0.execute(statement, &[]).await

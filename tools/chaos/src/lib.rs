@@ -10,6 +10,7 @@
 //! | Racing updates lose nothing | `workload::registers`, `workload::transfers` |
 //! | Schema changes are ordered with writes and rewrites | `workload::alterations` |
 //! | A snapshot, a clone and a restored table have the rows of their time | `workload::snapshots` |
+//! | A rollup changes no answer, and comes back after any fault | `workload::rollups` |
 //! | Every error says what to do, and no request waits for ever | `client` |
 //! | No fault ends a node, and all catch up once the faults stop | `cluster` |
 

@@ -19,4 +19,5 @@ async fn every_promise_holds_through_forty_seconds_of_faults() {
     println!("{printed}");
     assert!(output.status.success() && printed.contains("every promise held"));
     assert!(!printed.lines().any(|line| line.starts_with("0 faults") || line.starts_with("0 requests")));
+    assert!(printed.contains("queries read a rollup") && !printed.contains("\n0 queries read a rollup"));
 }

@@ -6,6 +6,7 @@ mod feed_check;
 mod feed_model;
 mod feeds;
 mod registers;
+mod rollups;
 mod snapshots;
 mod transfers;
 
@@ -16,17 +17,21 @@ pub async fn create_tables(run: &ClientContext) {
     for statements in [registers::TABLES, feed_model::TABLES, &transfers::tables()] {
         client.insist(statements).await;
     }
+    for statements in rollups::tables() {
+        client.insist(&statements).await;
+    }
 }
 
 pub async fn run_all(run: &ClientContext) -> Vec<String> {
-    let (registers, transfers, feeds, alterations, snapshots) = tokio::join!(
+    let (registers, transfers, feeds, alterations, snapshots, rollups) = tokio::join!(
         registers::run(run),
         transfers::run(run),
         feeds::run(run),
         alterations::run(run),
-        snapshots::run(run)
+        snapshots::run(run),
+        rollups::run(run)
     );
-    [registers, transfers, feeds, alterations, snapshots].concat()
+    [registers, transfers, feeds, alterations, snapshots, rollups].concat()
 }
 
 /// Runs clients in parallel, and gathers what they return.
