@@ -58,6 +58,11 @@ impl Fleet {
         answering.get(turn % answering.len().max(1)).copied().unwrap_or(&nodes[turn % nodes.len()]).clone()
     }
 
+    /// How many nodes answered their last probe.
+    pub fn answering(&self) -> usize {
+        self.nodes.read().iter().filter(|node| *node.answers.borrow()).count()
+    }
+
     /// Does work that is safe to repeat, going round the nodes until it succeeds or fails for good.
     pub async fn persist<T, Work>(&self, mut turn: usize, work: impl Fn(Connection) -> Work) -> Result<T, Failure>
     where
