@@ -27,6 +27,7 @@ mod parallelism;
 mod read_ahead;
 mod spec;
 mod table;
+mod without_inputs;
 
 pub use self::blocks::PlannedBlock;
 pub(crate) use self::blocks::{BlocksByPartition, ScanBlock, rows_of};
