@@ -11,7 +11,6 @@ use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaVariable};
-use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
@@ -29,7 +28,7 @@ use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::plan_walk::Walk;
 
 use super::direct_join::Layout;
-use super::filter::CodeFilter;
+use super::filter::{CodeFilter, conjuncts_of};
 use super::formula::{Frame, FrameFormula, StoredColumn, integers, substitute, truths};
 use super::layouts::{KeepLayouts, LayoutCache};
 use super::mask::SelectionMask;
@@ -150,7 +149,7 @@ impl Chain {
     }
 
     fn filter(&mut self, resolved: &Expr) -> Option<()> {
-        for conjunct in split_conjunction(resolved) {
+        for conjunct in &conjuncts_of(resolved) {
             let predicate = self.formula(std::slice::from_ref(conjunct))?;
             let code_filter = CodeFilter::read(conjunct, &predicate);
             self.steps.push(ChainStep::Filter { conjunct: conjunct.clone(), predicate, code_filter });

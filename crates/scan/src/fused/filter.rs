@@ -1,6 +1,6 @@
 //! Filters that test one column's codes, and clear the bits of the rows that fail.
 //!
-//! A comparison of integers or numbers with a constant is a range of codes. Any other predicate of one column is put to
+//! A comparison of integers or numbers with a constant is a range of codes, and so are two in a row. Any other predicate of one column is put to
 //! each value that the block's codes can stand for, if there are few, and rows then only look their answer up:
 //!
 //! ```text
@@ -11,8 +11,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
+use datafusion::physical_expr::{ScalarFunctionExpr, split_conjunction};
 use hashbrown::HashMap;
 use itertools::Itertools;
 use parking_lot::RwLock;
@@ -41,7 +41,8 @@ const FAR: i128 = i128::MAX / 2;
 /// A predicate on one column of the scanned table.
 pub struct CodeFilter {
     column: StoredColumn,
-    comparison: Option<(Operator, Constant)>,
+    /// What it consists of, if that is only comparisons.
+    comparisons: Option<Vec<(Operator, Constant)>>,
     known: RwLock<Option<KnownWords>>,
 }
 
@@ -63,7 +64,8 @@ enum Constant {
 impl CodeFilter {
     pub fn read(conjunct: &Expr, predicate: &FrameFormula) -> Option<Self> {
         let [column @ StoredColumn { table: 0, .. }] = predicate.inputs[..] else { return None };
-        Some(Self { column, comparison: comparison_of(conjunct, column), known: RwLock::default() })
+        let comparisons = split_conjunction(conjunct).into_iter().map(|part| comparison_of(part, column));
+        Some(Self { column, comparisons: comparisons.collect(), known: RwLock::default() })
     }
 
     /// The bytes that it may read for each row. Cheap filters go first, since later ones can skip the rows that they
@@ -94,9 +96,15 @@ impl CodeFilter {
         true
     }
 
-    /// The integers that pass, if this vector holds its values as integers and the predicate is a comparison.
+    /// The integers that pass, if this vector holds its values as integers and the predicate only compares them.
     fn range_in(&self, vector: &Vector) -> Option<RangeInclusive<i128>> {
-        let (op, constant) = self.comparison.as_ref()?;
+        self.comparisons.as_ref()?.iter().try_fold(-FAR..=FAR, |all, comparison| {
+            let own = Self::range_of(comparison, vector)?;
+            Some(*all.start().max(own.start())..=*all.end().min(own.end()))
+        })
+    }
+
+    fn range_of((op, constant): &(Operator, Constant), vector: &Vector) -> Option<RangeInclusive<i128>> {
         let [floor, ceiling] = match (constant, vector.values()) {
             (&Constant::Integer(value), Values::Ints { .. }) => [value; 2],
             (Constant::Number(number), Values::Numerics(numerics)) if numerics.exceptions.is_none() => {
@@ -176,6 +184,23 @@ impl CodeFilter {
         }
         Some(())
     }
+}
+
+/// The parts of a conjunction. The two ends of a range stay together, so that one pass tests both.
+pub fn conjuncts_of(predicate: &Expr) -> Vec<Expr> {
+    let bounded = |conjunct: &Expr| {
+        use Operator::{Gt, GtEq, Lt, LtEq};
+        let comparison = conjunct.downcast_ref::<BinaryExpr>()?;
+        let is_bound = matches!(comparison.op(), Lt | LtEq | Gt | GtEq) && comparison.right().is::<Literal>();
+        comparison.left().downcast_ref::<Column>().filter(|_| is_bound).map(Column::index)
+    };
+    let joined = |first: Expr, second: Expr| match bounded(&first) {
+        Some(column) if bounded(&second) == Some(column) => {
+            Ok(Arc::new(BinaryExpr::new(first, Operator::And, second)) as _)
+        }
+        _ => Err((first, second)),
+    };
+    split_conjunction(predicate).into_iter().cloned().coalesce(joined).collect()
 }
 
 /// Keeps the rows of an integer vector whose values are in `range`. A null row is judged by whatever code it has, so

@@ -5,11 +5,12 @@
 //! next block's codes. The few rows that pass, including ties and nulls, go to the ordinary sort.
 //!
 //! Blocks are read in the order of their zone maps, best first, and those that cannot reach the threshold are skipped.
-//! So the latest rows of a table cost only a few blocks.
+//! They are dealt out among the partitions in that order, and the partitions pool their best values. So the latest rows that pass a
+//! filter cost only the blocks that reach back to the k-th of them.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use datafusion::common::Result;
 use datafusion::physical_expr::expressions::Column;
@@ -17,6 +18,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::future::{ready, try_join};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use silt_core::{Class, Datum, PartId};
 use silt_part::vector::Values;
 use silt_sql::error::to_datafusion;
@@ -31,17 +33,24 @@ use crate::leaf::{PlannedBlock, ScanBlock, ScanSpec};
 const MAX_ROWS: usize = 4096;
 /// How many blocks are requested in each round, before the threshold is consulted again. A cold scan waits for the
 /// store once in each round.
-const ROUNDS: [usize; 3] = [2, 32, usize::MAX];
+const ROUNDS: [usize; 5] = [2, 16, 64, 256, usize::MAX];
 
 #[derive(Clone)]
 pub struct TopK {
     key: StoredColumn,
     descends: bool,
     limit: usize,
-    /// The highest [scores](Self::score) so far, at most `limit` of them.
-    scores: Vec<i64>,
-    /// The highest `limit`-th score that any partition has seen. All partitions share it.
-    threshold: Arc<AtomicI64>,
+    shared: Arc<SharedBest>,
+}
+
+/// What the partitions of one scan share.
+struct SharedBest {
+    /// All their blocks, best first, each with the highest [score](TopK::score) that it may have.
+    blocks: OnceLock<Vec<(i64, PlannedBlock)>>,
+    /// Each partition's highest scores so far, at most `limit` of them.
+    scores: Mutex<Vec<Vec<i64>>>,
+    /// The `limit`-th highest of all those.
+    threshold: AtomicI64,
 }
 
 impl TopK {
@@ -52,8 +61,9 @@ impl TopK {
         let key = chain.formula(&[key])?.inputs[0];
         let is_fit = key.table == 0 && matches!(key.ty.class(), Class::Int | Class::Decimal);
         let descends = first.options.descending;
-        let threshold = Arc::new(i64::MIN.into());
-        is_fit.then(|| Self { key, descends, limit, scores: Vec::new(), threshold })
+        let scores = Mutex::new(vec![Vec::new(); chain.scan().spec().partitions]);
+        let shared = Arc::new(SharedBest { blocks: OnceLock::new(), scores, threshold: i64::MIN.into() });
+        is_fit.then_some(Self { key, descends, limit, shared })
     }
 
     /// Maps a value to a score, which is higher for a value that sorts earlier. The function is its own inverse.
@@ -62,24 +72,35 @@ impl TopK {
     }
 
     /// Returns those of one partition's rows that reach the threshold as it stands when they are read.
-    pub fn frames(mut self, running: &RunningChain, partition: usize) -> impl Stream<Item = Result<Frame>> + use<> {
+    pub fn frames(self, running: &RunningChain, partition: usize) -> impl Stream<Item = Result<Frame>> + use<> {
         let chain = running.chain().clone();
         let started = try_join(chain.scan().plan_blocks().map_err(to_datafusion), running.block_filter());
         let frames = started.map_ok(move |(by_partition, block_filter)| {
             let best_score =
                 |block: &PlannedBlock| (self.best_score(block, chain.scan().spec()).unwrap_or(i64::MAX), block.clone());
-            let mut best_scores = by_partition[partition]
-                .iter()
-                .map(best_score)
-                .sorted_by_key(|(best_score, block)| Reverse((*best_score, self.guess(block))));
-            let threshold = self.threshold.clone();
+            let shared = self.shared.clone();
+            let ranked = shared.blocks.get_or_init(|| {
+                let all = by_partition.iter().flatten().map(best_score);
+                all.sorted_by_key(|(best_score, block)| Reverse((*best_score, self.guess(block)))).collect()
+            });
+            // A partition may have been given no blocks for want of memory.
+            let busy = by_partition.iter().positions(|blocks| !blocks.is_empty());
+            let own = ranked.iter().zip(busy.cycle()).filter(|(_, taker)| *taker == partition);
+            let mut best_scores = own.map(|(block, _)| block.clone()).collect_vec().into_iter();
             let blocks = stream::iter(ROUNDS).flat_map(move |blocks| {
-                let candidates =
-                    best_scores.by_ref().take(blocks).filter(|(best_score, _)| *best_score >= threshold.load(Relaxed));
+                let candidates = best_scores
+                    .by_ref()
+                    .take(blocks)
+                    .filter(|(best_score, _)| *best_score >= shared.threshold.load(Relaxed));
                 chain.scan().read(candidates.map(|(_, block)| block).collect()).map_err(to_datafusion)
             });
+            let mut best = Vec::new();
             blocks.try_filter_map(move |block| {
-                ready(if self.may_reach(&block) { self.narrow(block_filter.apply(block)) } else { Ok(None) })
+                ready(if self.may_reach(&block) {
+                    self.narrow(block_filter.apply(block), partition, &mut best)
+                } else {
+                    Ok(None)
+                })
             })
         });
         frames.try_flatten_stream()
@@ -108,15 +129,15 @@ impl TopK {
         let keys = &block.vectors[self.key.vector];
         match *keys.values() {
             Values::Ints { min, max, .. } if keys.nulls().is_none() => {
-                self.score(min).max(self.score(max)) >= self.threshold.load(Relaxed)
+                self.score(min).max(self.score(max)) >= self.shared.threshold.load(Relaxed)
             }
             _ => true,
         }
     }
 
-    fn narrow(&mut self, mut block: FilteredBlock) -> Result<Option<Frame>> {
+    fn narrow(&self, mut block: FilteredBlock, partition: usize, best: &mut Vec<i64>) -> Result<Option<Frame>> {
         let keys = block.vectors[self.key.vector].clone();
-        let mut threshold = self.threshold.load(Relaxed);
+        let threshold = self.shared.threshold.load(Relaxed);
         if !matches!(keys.values(), Values::Ints { .. }) {
             return block.next_frame(usize::MAX, &mut Vec::new());
         } else if keys.nulls().is_none() {
@@ -126,13 +147,30 @@ impl TopK {
         let Some(frame) = block.next_frame(usize::MAX, &mut Vec::new())? else { return Ok(None) };
         let scores = Vec::from_iter(Term::Column(self.key).values(&frame).into_iter().map(|value| self.score(value)));
         let is_null = |place: usize| keys.is_null(frame.rows[0][place] as usize);
-        self.scores.extend((0..).zip(&scores).filter(|&(place, _)| !is_null(place)).map(|(_, score)| score));
-        if self.scores.len() >= self.limit {
-            threshold = threshold.max(*self.scores.select_nth_unstable_by(self.limit - 1, |a, b| b.cmp(a)).1);
-            self.threshold.fetch_max(threshold, Relaxed);
-            self.scores.truncate(self.limit);
-        }
+        best.extend((0..).zip(&scores).filter(|&(place, _)| !is_null(place)).map(|(_, score)| score));
+        let threshold = self.raise_threshold(partition, best);
         let picks = retain((0..frame.len() as u32).collect(), |place| scores[place] >= threshold || is_null(place));
         Ok((!picks.is_empty()).then(|| frame.pick(&picks)))
+    }
+
+    /// A partition's scores replace its earlier ones, so that no row counts twice even if it is run again.
+    fn raise_threshold(&self, partition: usize, best: &mut Vec<i64>) -> i64 {
+        let keep_highest = |scores: &mut Vec<i64>| {
+            if scores.len() >= self.limit {
+                let lowest = *scores.select_nth_unstable_by(self.limit - 1, |a, b| b.cmp(a)).1;
+                self.shared.threshold.fetch_max(lowest, Relaxed);
+                scores.truncate(self.limit);
+            }
+        };
+        keep_highest(best);
+        let threshold = self.shared.threshold.load(Relaxed);
+        let mut pooled = {
+            let mut scores = self.shared.scores.lock();
+            scores[partition].clone_from(best);
+            scores.iter_mut().for_each(|scores| scores.retain(|&score| score >= threshold));
+            scores.concat()
+        };
+        keep_highest(&mut pooled);
+        self.shared.threshold.load(Relaxed)
     }
 }
