@@ -10,6 +10,8 @@
 //!
 //! A mark is one more measure, so it never cancels. Beyond the outermost marks of a group, no cell of any run was skipped. So the
 //! ends of the sum are exact unless they are marked, and then more cells are read.
+//!
+//! Where the stretches are short but the groups are few, two passes over a block find the ends of each group instead.
 
 use std::ops::Range;
 
@@ -20,15 +22,74 @@ use silt_part::vector::Codes;
 
 use crate::block::{CellBlock, CellPicks};
 use crate::key_column::KeyValue;
+use crate::loops::update_each;
 use crate::run::CellRun;
 use crate::search::FoundCells;
 use crate::sums::CellSums;
 
 /// How many cells are read at each end, in the first attempt and in the second. A third reads them all.
 pub(crate) const CELLS_AT_AN_END: [usize; 2] = [4, 64];
+/// Adding a cell up by sorting costs about as much as passing over this many.
+const PASSES_PER_SORT: usize = 12;
 
-/// So many cells at both ends of each stretch, and their marks.
-pub(crate) fn pick_ends(mut found: FoundCells, count: usize) -> (CellPicks, CellSums) {
+/// The cells at both ends of each group of a block, about so many at each, with their marks. `pick` takes the request's columns.
+pub(crate) fn marked_ends(
+    mut found: FoundCells,
+    count: usize,
+    pick: impl Fn(&CellPicks) -> Option<CellBlock>,
+) -> Option<CellBlock> {
+    let has_long_stretches = found.stretches_over(2 * count * PASSES_PER_SORT).is_some();
+    let all = if has_long_stretches { None } else { Some(pick(&found.clone().into_picks())?) };
+    let (mut block, marks) = match all.as_ref().and_then(|all| Some((all, ends_of_groups(all, count)?))) {
+        Some((all, (picks, marks))) => (all.picked(&picks, 0..all.keys.len(), 0..all.measures.len()), marks),
+        None => {
+            let (picks, marks) = ends_of_stretches(found, count);
+            (pick(&picks)?, marks)
+        }
+    };
+    block.measures.push(CellSums::Narrow { min: 0, max: 1, offsets: Codes::U8(marks.into()) });
+    Some(block)
+}
+
+/// The cells that have one of the `count` least or greatest values of their group. `None` if the groups are too many.
+fn ends_of_groups(block: &CellBlock, count: usize) -> Option<(CellPicks, Vec<u8>)> {
+    let (last, others) = block.keys.split_last()?;
+    let groups = others.iter().try_fold(1_usize, |groups, key| groups.checked_mul(key.domain.len() as usize + 1));
+    let groups = groups.filter(|&groups| groups <= block.cells / (2 * count))?;
+    let mut group_of = vec![0_u32; block.cells];
+    for key in others {
+        let base = key.domain.len() + 1;
+        update_each(&mut group_of, &key.wide_codes(), move |group, code| *group = *group * base + code);
+    }
+    // A score is higher the nearer that a value is to an end, and is never zero. Each end of each group has its highest, ascending.
+    let scores_of = |code: u32| [!code, code + 1];
+    let (codes, mut highest) = (last.wide_codes(), vec![0_u32; 2 * groups * count]);
+    for (&group, &code) in group_of.iter().zip(&codes) {
+        for (end, score) in scores_of(code).into_iter().enumerate() {
+            let highest = &mut highest[(2 * group as usize + end) * count..][..count];
+            if score > highest[0]
+                && let Err(place) = highest.binary_search(&score)
+            {
+                highest.copy_within(1..place, 0);
+                highest[place - 1] = score;
+            }
+        }
+    }
+    let (mut cells, mut marks) = (Vec::new(), Vec::new());
+    for (cell, (&group, &code)) in group_of.iter().zip(&codes).enumerate() {
+        let [low, high] = scores_of(code);
+        let [low_limit, high_limit] = [0, 1].map(|end| highest[(2 * group as usize + end) * count]);
+        if low >= low_limit || high >= high_limit {
+            cells.push(cell as u32);
+            let may_have_skipped = !low_limit < high_limit.saturating_sub(1);
+            marks.push(u8::from(may_have_skipped && (low == low_limit || high == high_limit)));
+        }
+    }
+    Some((CellPicks::Listed(cells), marks))
+}
+
+/// So many cells at both ends of each stretch.
+fn ends_of_stretches(mut found: FoundCells, count: usize) -> (CellPicks, Vec<u8>) {
     let (mut cells, mut marks) = (Vec::new(), Vec::new());
     let picks = match found.stretches_over(2 * count) {
         None => found.into_picks(),
@@ -47,7 +108,7 @@ pub(crate) fn pick_ends(mut found: FoundCells, count: usize) -> (CellPicks, Cell
         }
     };
     marks.resize(picks.len(), 0);
-    (picks, CellSums::Narrow { min: 0, max: 1, offsets: Codes::U8(marks.into()) })
+    (picks, marks)
 }
 
 /// From the sum of what was picked, the cells at the ends of each group, and its null. `None` if one of them is marked.

@@ -11,7 +11,7 @@ use tokio::task::yield_now;
 use crate::adding::{CellArray, SharedKey};
 use crate::block::{BLOCK_CELLS, CellBlock, CellPicks, bound_of};
 use crate::cells::RollupCells;
-use crate::ends::{CELLS_AT_AN_END, pick_ends, unmarked_ends};
+use crate::ends::{CELLS_AT_AN_END, marked_ends, unmarked_ends};
 use crate::layout::CellLayout;
 use crate::request::SliceRequest;
 use crate::run::CellRun;
@@ -85,10 +85,7 @@ impl RollupCells {
             for count in CELLS_AT_AN_END {
                 let marked = |found: FoundCells| {
                     let block = found.block;
-                    let (picks, marks) = pick_ends(found, count);
-                    let mut block = self.picked(block, &picks, request)?;
-                    block.measures.push(marks);
-                    Some(block)
+                    marked_ends(found, count, |picks| self.picked(block, picks, request))
                 };
                 let sum = sort(self.layout().of_slice(request).with_another_measure(), found.clone(), marked).await?;
                 if let Some(ends) = unmarked_ends(&sum).await? {

@@ -323,3 +323,19 @@ fn a_stream_of_small_runs_leaves_few_runs_of_small_cells_within_the_budget() -> 
     assert_eq!(groups_in(&wait(cells.slice(&count))?, &count)[&Vec::new()], [cells.cells().into()]);
     Ok(())
 }
+
+#[test]
+fn the_ends_of_a_group_are_found_even_if_each_stretch_has_one_cell() -> Result<()> {
+    let (model, budget) = (of_integers(1000), ByteBudget::default());
+    let rows = (0..1000).map(|value| row(value * 7 % 1000, value, 7)).collect_vec();
+    for (deaths, groups_found) in [(0, 2), (2, 2), (3, 2), (62, 2), (63, 937), (999, 1), (1000, 0)] {
+        for (live, dead) in [rows.split_at(rows.len() - deaths), (&rows[deaths..], &rows[..deaths])] {
+            let mut cells = RollupCells::new(model.layout.clone(), budget.clone());
+            cells.push(CellRun::sum(&model.layout, &[(RowChange::Born, model.batch(&rows))], &budget)?);
+            cells.push(CellRun::sum(&model.layout, &[(RowChange::Died, model.batch(dead))], &budget)?);
+            let request = SliceRequest { measures: vec![0, 2], ..Default::default() };
+            assert_eq!(check_ends(&model, &cells, live, request)?, groups_found, "{deaths}");
+        }
+    }
+    Ok(())
+}
