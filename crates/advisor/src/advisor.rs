@@ -41,11 +41,14 @@ const MIN_QUERIES_OF_SAME_VALUES: u64 = 8;
 const LEASE_INTERVALS: u32 = 120;
 /// Each takes a few samples of its table.
 const MAX_WEIGHED_PER_ROUND: usize = 4;
+/// The memory of more nodes is not counted on, since a fleet may shrink at any time.
+const MAX_COUNTED_NODES: u64 = 4;
 /// Sizes are remembered for this many of the shortest leases.
 const SIZE_LEASES: u32 = 6;
 
 pub struct Advisor {
-    /// For the rollups of views and Silt's own together.
+    /// For the rollups of views and Silt's own together, on each node and in all.
+    node_bytes: u64,
     max_bytes: u64,
     interval: Duration,
     max_idle_time: Duration,
@@ -77,7 +80,8 @@ impl Advisor {
     ) -> Self {
         let (uses, sizes, next_id, is_building) = Default::default();
         Self {
-            max_bytes: (settings.rollup_bytes as f64 * settings.auto_rollup_ratio) as u64,
+            max_bytes: 0,
+            node_bytes: (settings.rollup_bytes as f64 * settings.auto_rollup_ratio) as u64,
             interval: settings.auto_rollup_interval,
             max_idle_time: settings.max_rollup_idle_time,
             reader,
@@ -101,6 +105,9 @@ impl Advisor {
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let catalog = self.reader.latest_catalog();
+            // Two nodes hold each rollup, so more nodes have room for more.
+            let nodes = catalog.members_with(Role::Query).count() as u64;
+            self.max_bytes = self.node_bytes * nodes.clamp(2, MAX_COUNTED_NODES) / 2;
             let own = catalog.auto_rollups.by_id.iter();
             let own =
                 own.map(|(&id, rollup)| (id, &**rollup, rollups.status_of(AutoRollups::as_view(id).0))).collect_vec();

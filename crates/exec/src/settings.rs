@@ -32,7 +32,7 @@ silt_core::settings! {
         pub rollup_bytes: u64 = 256 << 20,
         /// A rollup that is this far behind its table, and is not gaining on it, is suspended.
         pub max_rollup_lag: Duration = Duration::from_secs(30),
-        /// Silt makes rollups of its own while all rollups together take less than this share of `rollup_bytes`. Zero turns that off.
+        /// Silt makes rollups of its own while all rollups together take less than this share of `rollup_bytes`, or twice that with four query nodes or more. Zero turns that off.
         pub auto_rollup_ratio: f64 = 0.5,
         /// How often a query node considers making or dropping such a rollup. A query must have recurred for six times as long.
         pub auto_rollup_interval: Duration = Duration::from_secs(5),
