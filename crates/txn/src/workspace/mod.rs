@@ -3,35 +3,31 @@
 //! It joins a [`WriteSet`] to a [`CatalogView`], and keeps them in step: whenever the view moves to a new snapshot, the
 //! write set is rebased on that snapshot first.
 
-use std::collections::{BTreeMap, HashSet};
+mod keys;
+mod privileges;
+mod scopes;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::catalog::TableProvider;
-use datafusion::sql::sqlparser::ast;
-use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use silt_core::access::{Login, Privileges, RoleId};
-use silt_core::catalog::{Catalog, Relation, SearchPath, Table, TaskClaim, TemporarySchema};
-use silt_core::change::{Batch, MAX_KEY_BYTES, key_too_long};
-use silt_core::error::SqlState;
+use silt_core::catalog::{Catalog, SearchPath, Table, TaskClaim, TemporarySchema};
 use silt_core::names::WrittenName;
 use silt_core::{Column, Error, Lsn, RelationName, Result, TableId};
 use silt_host::Reservation;
-use silt_log::{CommitDelay, Ddl, NamingDdl, Op, Premise, ReadSet, ReadSetKind, Snapshot};
-use silt_query::{QueryScope, QuerySettings, RowStream};
+use silt_log::{CommitDelay, Ddl, NamingDdl, Premise, ReadSet, ReadSetKind, Snapshot};
+use silt_query::QuerySettings;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::Parameter;
-use silt_sql::walk::Tree;
 
 use crate::catalog_view::CatalogView;
 use crate::displaced::displaced_by;
-use crate::jsonb_keys;
-use crate::overlay::{self, Overlay};
+use crate::overlay::Overlay;
 use crate::pipeline::{Arrival, MAX_SHARED_AGE, Pipeline, Upcoming};
 use crate::resources::Resources;
 use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
-use crate::table_write::{KeySelection, TableWrite, keys_of};
-use crate::values::assign;
+use crate::table_write::TableWrite;
 use crate::values::literal::Bindings;
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
 
@@ -43,7 +39,7 @@ pub struct Workspace {
     pub login: Option<Login>,
     /// The run of a cluster task that it belongs to.
     pub claim: Option<TaskClaim>,
-    /// What the commit [sets](Op::SetOffsets) for the task that it has claimed.
+    /// What the commit [sets](silt_log::Op::SetOffsets) for the task that it has claimed.
     pub offsets: Vec<(String, u64)>,
     /// The privileges that its writes have needed. The log checks them again at the commit.
     needs: BTreeMap<TableId, Privileges>,
@@ -161,51 +157,6 @@ impl Workspace {
 
     pub fn role(&self) -> RoleId {
         self.role
-    }
-
-    /// Checks that the role may write to a table in this way. Every write passes through here.
-    pub async fn authorize(&mut self, table: &Table, needed: Privileges) -> Result<()> {
-        self.writes.refuse_if_loaded(table)?;
-        self.check_repeatable(table, false)?;
-        if let Some(view) = &self.view {
-            if needed != Privileges::SELECT {
-                view.catalog().check_not_fed(table.id, self.claim.map(|claim| claim.task))?;
-            }
-            self.writes.note_schema(table, view.snapshot());
-        }
-        if self.role == RoleId::ADMIN {
-            return Ok(());
-        }
-        let catalog = Box::pin(self.fresh_catalog()).await?;
-        let dropped = || Error::retry(format!("{} was dropped meanwhile; nothing was written", table.name));
-        catalog.access.check_named(self.role, &catalog.tables.get(&table.id).ok_or_else(dropped)?.name, needed)?;
-        let needs = self.needs.entry(table.id).or_default();
-        *needs = *needs | needed;
-        Ok(())
-    }
-
-    /// Whether the role's upserts may replace rows, which takes `UPDATE`. If so, the commit needs that privilege too.
-    pub async fn may_replace(&mut self, table: &Table) -> Result<bool> {
-        if self.role == RoleId::ADMIN || table.schema.has_hidden_key() {
-            return Ok(true);
-        }
-        match self.authorize(table, Privileges::UPDATE).await {
-            Err(error) if error.sql_state() == SqlState::NOT_ALLOWED => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
-    }
-
-    /// The operations that tell the log whose transaction this is. One of `silt` needs none.
-    pub fn act_as(&self) -> Vec<Op> {
-        let needs = || self.needs.iter().map(|(&table, &needed)| (table, needed)).collect();
-        let role = (self.role != RoleId::ADMIN).then(|| Op::ActAs { role: self.role, needs: needs() });
-        role.into_iter()
-            .chain(self.login.map(|login| Op::CheckLogin { login, role: self.role }))
-            .chain(self.claim.map(Op::CheckClaim))
-            .chain(
-                self.claim.filter(|_| !self.offsets.is_empty()).map(|it| Op::SetOffsets(it.task, self.offsets.clone())),
-            )
-            .collect()
     }
 
     /// Borrows at least one value for a column that has a sequence, and at most `wanted`.
@@ -502,166 +453,5 @@ impl Workspace {
             self.writes.add_table_read(ReadSet { table, since, keys: None, kind: ReadSetKind::Unchanged });
         }
         Ok(())
-    }
-
-    /// The tables that the present statement names, itself or through views.
-    pub fn tables_behind<'a>(&self, statement: &impl Tree, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
-        let table = |(_, relation): (_, &Relation)| match relation {
-            Relation::Table(id) => Some(&catalog.tables[id]),
-            Relation::View(_) => None,
-        };
-        self.relations_behind(statement, catalog).into_iter().filter_map(table).collect()
-    }
-
-    /// The same with the views, each under its name.
-    pub fn relations_behind<'a>(
-        &self,
-        statement: &impl Tree,
-        catalog: &'a Catalog,
-    ) -> Vec<(RelationName, &'a Relation)> {
-        overlay::relations_behind(statement, catalog, |name| self.search_path.find(catalog, self.role, name).ok()?)
-    }
-
-    /// Adds a batch to a write that is still being built.
-    pub async fn keep(&mut self, write: &mut TableWrite, batch: Batch) -> Result<()> {
-        let kept = write.batches.len();
-        self.writes.keep(&self.resources.host, write, batch.clone()).await?;
-        if write.batches[kept..].iter().any(|buffered| buffered.footprint.longest_key_bytes > MAX_KEY_BYTES) {
-            Box::pin(self.refuse_new_long_keys(&write.table, &batch)).await?;
-        }
-        if jsonb_keys::is_in(&write.table.schema) {
-            Box::pin(self.refuse_second_spellings(&write.table, &batch)).await?;
-        }
-        Ok(())
-    }
-
-    /// Keeps a [`JSONB` key](jsonb_keys) from getting a second row under another spelling.
-    async fn refuse_second_spellings(&mut self, table: &Table, batch: &Batch) -> Result<()> {
-        let (keys, shortest): (Vec<_>, Vec<_>) = jsonb_keys::with_numbers(&table.schema, batch)?.into_iter().unzip();
-        if keys.is_empty() {
-            return Ok(());
-        }
-        let snapshot = self.snapshot().await?;
-        let rows = self.overlay().presence_after(self.writes.len(), table, &snapshot, &keys).await?;
-        let (mut new_keys, mut has_longer) = (HashSet::new(), false);
-        for ((key, shortest), entry) in keys.iter().zip(shortest).zip(rows) {
-            match (*key == shortest, entry.row.is_some()) {
-                (true, true) => {}
-                (true, false) => _ = new_keys.insert(shortest),
-                (false, true) => has_longer = true,
-                (false, false) => return Err(jsonb_keys::not_shortest(table)),
-            }
-        }
-        if has_longer {
-            // Someone may delete that row meanwhile, and add the shortest spelling.
-            self.read_whole_table(table.id).await?;
-        }
-        if new_keys.is_empty() {
-            return Ok(());
-        }
-        let catalog = self.catalog().await?;
-        let search = jsonb_keys::search(catalog.tables.get(&table.id).map_or(table, |present| present));
-        // The statement's own query may still be reading its overlays.
-        let statements_memory = self.overlay_memory.take();
-        let scope = self.scope_without_noting(&search, &KeySelection::All).await;
-        let _memory = std::mem::replace(&mut self.overlay_memory, statements_memory);
-        // The client is shown none of the rows, and so needs no right to read them.
-        let bindings = Bindings {
-            statement: Arc::default(),
-            parameters: vec![],
-            settings: Arc::<QuerySettings>::default().with_role(RoleId::ADMIN),
-            now_micros: self.began_micros,
-        };
-        let mut stored = self.resources.engine.run(bindings.query(search, &scope?)).await?;
-        while let Some(batch) = stored.try_next().await? {
-            let outputs = assign::outputs(&batch, bindings.zone())?;
-            let shortest = |row| jsonb_keys::shortest_key(&table.schema, outputs.iter().map(|it| it.values.get(row)));
-            if (0..batch.num_rows()).filter_map(shortest).any(|key| new_keys.contains(&key)) {
-                return Err(jsonb_keys::spelled_otherwise(table));
-            }
-        }
-        Ok(())
-    }
-
-    /// A row whose key is from before there was a limit can still be changed and deleted.
-    async fn refuse_new_long_keys(&mut self, table: &Table, batch: &Batch) -> Result<()> {
-        let mut keys = keys_of(batch)?;
-        keys.retain(|key| key.len() > MAX_KEY_BYTES);
-        let snapshot = self.snapshot().await?;
-        let rows = self.overlay().presence_after(0, table, &snapshot, &keys).await?;
-        if rows.iter().all(|entry| entry.row.is_some()) { Ok(()) } else { Err(key_too_long()) }
-    }
-
-    /// What a query must read to see the steps so far.
-    pub async fn scope_of(&mut self, query: &(impl Tree + Sync)) -> Result<QueryScope> {
-        self.scope_for(query, &KeySelection::All).await
-    }
-
-    /// The same for a query that wants only the rows of these keys. It may see others without the transaction's changes.
-    pub async fn scope_for(&mut self, query: &(impl Tree + Sync), keys: &KeySelection) -> Result<QueryScope> {
-        let scope = self.scope_without_noting(query, keys).await?;
-        if !matches!(keys, KeySelection::Only(none) if none.is_empty()) {
-            for table in self.tables_behind(query, &scope.catalog) {
-                self.note_read(table, &scope.snapshot)?;
-            }
-        }
-        Ok(scope)
-    }
-
-    pub fn note_read(&mut self, table: &Table, snapshot: &ReadSnapshot) -> Result<()> {
-        self.check_repeatable(table, true)?;
-        if let Some(committed) = snapshot.catalog().tables.get(&table.id)
-            && !self.tables_read.contains_key(&table.id)
-            && self.overlay().keeps_stored(table.id)
-        {
-            self.tables_read.insert(table.id, (committed.clone(), snapshot.lsn()));
-        }
-        Ok(())
-    }
-
-    /// The same for a query from whose rows nothing is computed, and which so does not count among [`Self::tables_read`].
-    pub async fn scope_without_noting(
-        &mut self,
-        query: &(impl Tree + Sync),
-        keys: &KeySelection,
-    ) -> Result<QueryScope> {
-        let catalog = self.fresh_catalog().await?;
-        let snapshot = self.snapshot().await?;
-        self.overlay_memory = None;
-        let memory = self.resources.budgets.working_memory();
-        let mut substitutes = Vec::new();
-        for table in self.tables_behind(query, &catalog) {
-            substitutes.extend(self.overlay().substitute(table, &snapshot, keys, &memory).await?);
-        }
-        self.overlay_memory = Some(memory);
-        Ok(QueryScope { catalog, substitutes, is_fresh: true, ..QueryScope::at(snapshot) })
-    }
-
-    /// A table with its hidden key, as the steps so far leave it. It is for the query whose scope was made last.
-    pub async fn table_with_key(&mut self, table: &Arc<Table>) -> Result<Arc<dyn TableProvider>> {
-        let snapshot = self.snapshot().await?;
-        self.note_read(table, &snapshot)?;
-        self.table_without_noting(table).await
-    }
-
-    /// The same for rows that nobody else may write.
-    pub async fn table_without_noting(&mut self, table: &Arc<Table>) -> Result<Arc<dyn TableProvider>> {
-        let snapshot = self.snapshot().await?;
-        let memory = self.overlay_memory.as_ref().expect("a query's scope is made first");
-        self.overlay().with_key(table, &snapshot, memory).await
-    }
-
-    /// A scope in which a query has the columns that the steps so far give it. It lacks the transaction's own rows.
-    pub async fn scope_to_describe(&mut self, query: &(impl Tree + Sync), bindings: &Bindings) -> Result<QueryScope> {
-        let statements_path = std::mem::replace(&mut self.search_path, bindings.settings.search_path.clone());
-        let scope = self.scope_for(query, &KeySelection::Only([].into())).await;
-        self.search_path = statements_path;
-        scope
-    }
-
-    /// Runs a query that sees the steps so far.
-    pub async fn query(&mut self, query: ast::Query, bindings: &Bindings) -> Result<RowStream> {
-        let scope = self.scope_of(&query).await?;
-        self.resources.engine.run(bindings.query(query, &scope)).await
     }
 }
