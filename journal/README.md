@@ -141,7 +141,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-200: A worker on a copy of the store makes other nodes call a file lost (open)](bugs/a-200-a-worker-on-a-copy.md)
 - [A-201: Old marks stay after the leader has been on a copy](bugs/a-201-old-marks-stay.md)
 - [A-202: A stranger's table of the same name opens a dropped table's past](bugs/a-202-a-strangers-table-opens-the-past.md)
-- [A-204: A commit to a lost temporary table gets 42P01 (open)](bugs/a-204-a-lost-temporary-table.md)
+- [A-204: A commit to a lost temporary table gets 42P01](bugs/a-204-a-lost-temporary-table.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)

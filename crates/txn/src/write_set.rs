@@ -314,8 +314,8 @@ impl WriteSet {
             let name = &write.table.name;
             let Some(table) = catalog.tables.get(&write.table.id) else {
                 let message = format!("{name} was dropped meanwhile; nothing was written");
-                let is_back = catalog.names.contains_key(name);
-                return Err(if is_back {
+                // Only a fault takes a temporary table from its session, so the client has made no mistake.
+                return Err(if catalog.names.contains_key(name) || name.is_temporary() {
                     Error::retry(message)
                 } else {
                     Error::invalid(SqlState::UNDEFINED_TABLE, message)
