@@ -33,7 +33,7 @@ pub struct Transaction {
 impl Transaction {
     pub fn new(resources: Arc<Resources>, role: RoleId, commit_delay: CommitDelay) -> Self {
         Self {
-            workspace: Workspace::new(resources, role, commit_delay),
+            workspace: Workspace::new(resources, role),
             source: None,
             error_if_resent: None,
             commit_delay,

@@ -1,4 +1,5 @@
-//! Group commit: the transactions that arrive while a proposal is in flight go together in the next proposal.
+//! Group commit: the transactions that arrive during the [commit delay](crate::commit_delay), or while a proposal is in flight, go
+//! together in the next proposal.
 //!
 //! Grouping must not make one writer wait for another writer's table. So the leader never queues a group. It hands the
 //! group back, naming the tables that must wait, and for a moment the transactions on those tables are sent alone.
@@ -18,6 +19,7 @@ use tokio::time::{Instant, timeout};
 use super::LogClient;
 use super::link::{Delivery, LeaderLink, unexpected};
 use crate::bounds::{MAX_COMMIT_BYTES, too_much_ddl};
+use crate::commit_delay::GroupQueue;
 use crate::messages::AdmissionOptions;
 use crate::proposal::{Command, ProposalBuilder, Reply};
 use crate::{CommitDelay, CommitRequest, Op, Outcome};
@@ -26,12 +28,10 @@ const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
 /// The next group is sent without waiting for the one in flight, once that has taken this long.
 const OVERLAP_AFTER: Duration = Duration::from_millis(4);
 const MAX_IN_FLIGHT: usize = 4;
-/// When this many transactions are queued, further callers wait.
-const QUEUE_LENGTH: usize = 4096;
 const MAX_GROUP_SIZE: usize = 1024;
 
 pub(super) struct GroupCommitter {
-    queue: mpsc::Sender<Waiting>,
+    queue: mpsc::Sender<(Waiting, CommitDelay)>,
     blocked_until: Mutex<BTreeMap<TableId, Instant>>,
 }
 
@@ -77,32 +77,32 @@ impl LogClient {
 
 impl GroupCommitter {
     pub fn start(link: Arc<LeaderLink>) -> (Self, impl Future<Output = ()>) {
-        let (queue, mut waiting) = mpsc::channel::<Waiting>(QUEUE_LENGTH);
+        let (queue, mut waiting) = GroupQueue::<Waiting>::new(link.settings.commit_delay);
         let committing = async move {
             let mut in_flight = JoinSet::new();
-            while let Some(first) = waiting.recv().await {
-                while in_flight.try_join_next().is_some() {}
-                // Every entry costs each log node some calls and a sync, so wait for the group in flight unless it is
-                // slow.
-                let commit_delay = if first.transaction.commit_delay == CommitDelay::On {
-                    link.settings.commit_delay
-                } else {
-                    Duration::ZERO
-                };
-                timeout(OVERLAP_AFTER + commit_delay, in_flight.join_next()).await.ok();
-                while in_flight.len() >= MAX_IN_FLIGHT {
-                    in_flight.join_next().await;
+            while let Some(round) = waiting.next().await {
+                let mut round = round.into_iter();
+                while let Some(first) = round.next() {
+                    while in_flight.try_join_next().is_some() {}
+                    // Every entry costs each log node some calls and a sync. Where no delay limits their number, a group
+                    // waits for the one in flight, unless that is slow.
+                    if [&first].into_iter().chain(round.as_slice()).any(|it| it.transaction.commit_delay == CommitDelay::Off) {
+                        timeout(OVERLAP_AFTER, in_flight.join_next()).await.ok();
+                    }
+                    while in_flight.len() >= MAX_IN_FLIGHT {
+                        in_flight.join_next().await;
+                    }
+                    let mut group_bytes = first.transaction.size_bytes() + first.transaction.ddl_bytes();
+                    let mut grouped = vec![first];
+                    while group_bytes < link.settings.proposal_bytes
+                        && grouped.len() < MAX_GROUP_SIZE
+                        && let Some(next) = round.next().or_else(|| waiting.take_late())
+                    {
+                        group_bytes += next.transaction.size_bytes() + next.transaction.ddl_bytes();
+                        grouped.push(next);
+                    }
+                    in_flight.spawn(send_group(link.clone(), grouped));
                 }
-                let mut group_bytes = first.transaction.size_bytes() + first.transaction.ddl_bytes();
-                let mut grouped = vec![first];
-                while group_bytes < link.settings.proposal_bytes
-                    && grouped.len() < MAX_GROUP_SIZE
-                    && let Ok(next) = waiting.try_recv()
-                {
-                    group_bytes += next.transaction.size_bytes() + next.transaction.ddl_bytes();
-                    grouped.push(next);
-                }
-                in_flight.spawn(send_group(link.clone(), grouped));
             }
         };
         (Self { queue, blocked_until: Mutex::default() }, committing)
@@ -127,7 +127,8 @@ impl GroupCommitter {
 
     async fn join(&self, transaction: CommitRequest) -> GroupResult {
         let (reply, grouped) = oneshot::channel();
-        self.queue.send(Waiting { transaction, since: Instant::now(), reply }).await.ok();
+        let commit_delay = transaction.commit_delay;
+        self.queue.send((Waiting { transaction, since: Instant::now(), reply }, commit_delay)).await.ok();
         grouped.await.unwrap_or_else(|_| GroupResult::Decided(Err(Error::outcome_unknown("the node is stopping"))))
     }
 }

@@ -55,13 +55,14 @@ use self::mirrors::HeldMirrors;
 pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
-use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{GetCatalog, GetCheckpointState, GetOffsets, GetReports, GetSources, IsResend, SnapshotPurpose};
 use crate::{
     Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, RenewLease, Report, Reports, Snapshot,
     SourcePosition, VacuumTable,
 };
 
+/// When this many callers are queued for a snapshot, further ones wait.
+const MAX_SNAPSHOT_WAITERS: usize = 4096;
 const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
 /// Compressing or decompressing more than this would stall an async thread.
 const INLINE_BYTES: u64 = 256 << 10;
@@ -71,7 +72,7 @@ const INLINE_BYTES: u64 = 256 << 10;
 pub struct LogClient(Arc<ClientState>);
 
 type SnapshotWaiter = oneshot::Sender<Result<Snapshot>>;
-type SnapshotQueue = mpsc::Sender<(SnapshotWaiter, CommitDelay)>;
+type SnapshotQueue = mpsc::Sender<SnapshotWaiter>;
 
 struct ClientState {
     link: Arc<LeaderLink>,
@@ -99,7 +100,7 @@ impl LogClient {
         let mut tasks = JoinSet::new();
         tasks.spawn(link.clone().watch_all(join.to_vec()));
         let [readers, writers] = [SnapshotPurpose::Read, SnapshotPurpose::Write].map(|purpose| {
-            let (queue, waiting) = GroupQueue::new(link.settings.commit_delay);
+            let (queue, waiting) = mpsc::channel(MAX_SNAPSHOT_WAITERS);
             tasks.spawn(share_reads(link.clone(), waiting, purpose));
             queue
         });
@@ -128,30 +129,24 @@ impl LogClient {
 
     /// A linearizable snapshot: it sees everything that was acknowledged, or seen by anyone, before this call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
-        self.snapshot_with_delay(CommitDelay::Off).await
-    }
-
-    pub async fn snapshot_with_delay(&self, commit_delay: CommitDelay) -> Result<Snapshot> {
-        self.shared_snapshot(&self.0.readers, commit_delay).await
+        self.shared_snapshot(&self.0.readers).await
     }
 
     /// A snapshot that also sees each commit that was reported as in doubt before this call, unless that never takes effect.
-    pub async fn snapshot_for_write(&self, commit_delay: CommitDelay) -> Result<Snapshot> {
-        self.shared_snapshot(&self.0.writers, commit_delay).await
+    pub async fn snapshot_for_write(&self) -> Result<Snapshot> {
+        self.shared_snapshot(&self.0.writers).await
     }
 
-    async fn shared_snapshot(&self, queue: &SnapshotQueue, commit_delay: CommitDelay) -> Result<Snapshot> {
+    async fn shared_snapshot(&self, queue: &SnapshotQueue) -> Result<Snapshot> {
         let (reader, read) = oneshot::channel();
         let shared = async {
-            queue.send((reader, commit_delay)).await.ok()?;
+            queue.send(reader).await.ok()?;
             read.await.ok()
         };
         let began = Instant::now();
         let shared = waiting_for(|| format!("a snapshot from {}", self.describe_leader()), shared);
         let result = timeout(self.link().request_timeout(), shared).await.ok().flatten();
-        if commit_delay == CommitDelay::Off {
-            metrics::histogram!("silt_log_snapshot_seconds").record(began.elapsed());
-        }
+        metrics::histogram!("silt_log_snapshot_seconds").record(began.elapsed());
         result.unwrap_or_else(|| Err(Error::retry("the log has no leader")))
     }
 
@@ -314,10 +309,11 @@ fn rank_among_peers(catalog: &Catalog, me: &Member) -> usize {
 
 /// Serves all the waiting callers with one read. A read must start after its caller asked, so a caller that arrives
 /// meanwhile waits for the next one.
-async fn share_reads(link: Arc<LeaderLink>, mut waiting: GroupQueue<SnapshotWaiter>, purpose: SnapshotPurpose) {
-    while let Some(readers) = waiting.next().await {
+async fn share_reads(link: Arc<LeaderLink>, mut waiting: mpsc::Receiver<SnapshotWaiter>, purpose: SnapshotPurpose) {
+    let mut readers = Vec::new();
+    while waiting.recv_many(&mut readers, MAX_SNAPSHOT_WAITERS).await > 0 {
         let snapshot = link.read(purpose).await.map(|()| link.latest());
-        for reader in readers {
+        for reader in readers.drain(..) {
             reader.send(snapshot.clone()).ok();
         }
     }

@@ -181,7 +181,7 @@ impl LogNodeState {
     }
 
     async fn take_part(self: &Arc<Self>, store: Store) -> Result<()> {
-        let (appends, queue) = GroupQueue::new(self.settings.commit_delay);
+        let (appends, queue) = GroupQueue::of_leader(self.settings.commit_delay);
         let (voting, wal) = self.start_voting(&store, appends).await?;
         *self.voting.write() = Some(voting.clone());
         let mut tasks = JoinSet::new();

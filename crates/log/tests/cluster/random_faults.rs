@@ -44,7 +44,7 @@ async fn write_on(client: &LogClient, seen: &Observed, writer: u64) {
 async fn read_on(client: &LogClient, seen: &Observed) {
     while !seen.stop.get() {
         let before = seen.latest.get();
-        if let Ok(snapshot) = client.snapshot_with_delay(seen.commit_delay).await {
+        if let Ok(snapshot) = client.snapshot().await {
             assert!(snapshot.lsn.0 >= before, "a snapshot at {} missed {before}", snapshot.lsn);
             seen.latest.set(seen.latest.get().max(snapshot.lsn.0));
         }

@@ -11,7 +11,7 @@ use silt_core::catalog::{MemberState, Role};
 use silt_core::{ColumnType, ErrorKind, Lsn, NodeName, Schema};
 use silt_host::{Cores, Disk};
 use silt_log::{
-    CommitDelay, CommitRequest, Ddl, Feed, LogSettings, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step,
+    CommitRequest, Ddl, Feed, LogSettings, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step,
     too_busy,
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -440,7 +440,7 @@ async fn the_snapshot_of_a_write_waits_for_a_commit_in_doubt_and_that_of_a_query
         let [leader, away, _] = cluster.roles().await;
         cluster.kill(away);
         cluster.world.network.cut_large_requests(&cluster.addresses[leader], 500);
-        let for_write = || other.snapshot_for_write(CommitDelay::Off);
+        let for_write = || other.snapshot_for_write();
         let (in_doubt, meanwhile) = tokio::join!(client.commit(upsert(TABLE, 1..80)), async {
             sleep(secs(1)).await;
             timeout(secs(1), for_write()).await

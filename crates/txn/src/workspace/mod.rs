@@ -16,7 +16,7 @@ use silt_core::catalog::{Catalog, SearchPath, Table, TaskClaim, TemporarySchema}
 use silt_core::names::WrittenName;
 use silt_core::{Column, Error, Lsn, RelationName, Result, TableId};
 use silt_host::Reservation;
-use silt_log::{CommitDelay, Ddl, NamingDdl, Premise, ReadSet, ReadSetKind, Snapshot};
+use silt_log::{Ddl, NamingDdl, Premise, ReadSet, ReadSetKind, Snapshot};
 use silt_query::QuerySettings;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::Parameter;
@@ -64,8 +64,6 @@ pub struct Workspace {
     is_repeatable: bool,
     /// The one snapshot, once it has been taken.
     repeated: Option<ReadSnapshot>,
-    /// Whether the first snapshot may be delayed, to share a round trip with others.
-    commit_delay: CommitDelay,
     /// Pays for the overlays that the latest query reads.
     overlay_memory: Option<Reservation>,
     /// Where the lone statement began, if there is one.
@@ -91,7 +89,7 @@ pub trait Redo: Send + Sync {
 }
 
 impl Workspace {
-    pub fn new(resources: Arc<Resources>, role: RoleId, commit_delay: CommitDelay) -> Self {
+    pub fn new(resources: Arc<Resources>, role: RoleId) -> Self {
         let resources = resources.of_role(role);
         Self {
             began_micros: resources.host.clock.now_micros(),
@@ -113,7 +111,6 @@ impl Workspace {
             repeats_reads: false,
             is_repeatable: false,
             repeated: None,
-            commit_delay,
             overlay_memory: None,
             lone_start: None,
             redo: None,
@@ -366,8 +363,7 @@ impl Workspace {
     }
 
     pub async fn refresh(&mut self) -> Result<Arc<Catalog>> {
-        let commit_delay = if self.view.is_none() { self.commit_delay } else { CommitDelay::Off };
-        let snapshot = self.resources.engine.log().snapshot_for_write(commit_delay).await?;
+        let snapshot = self.resources.engine.log().snapshot_for_write().await?;
         self.move_to(snapshot).await
     }
 

@@ -15,7 +15,6 @@ use silt_files::parquet::{CheckedGroups, DECODING_MEMORY_BYTES, RowGroups};
 use silt_files::text::Gunzip;
 use silt_fold::load::{LoadTask, ShuffleObject, ShuffleTarget, ShuffleWriter, TableLoader};
 use silt_host::rpc::{Lane, Request};
-use silt_log::CommitDelay;
 use silt_query::QuerySettings;
 use silt_store::ExternalStore;
 use silt_txn::TxnSettings;
@@ -102,7 +101,7 @@ pub(super) async fn read_sections(resources: Arc<Resources>, task: ReadSections)
     let decoding_bytes = DECODING_MEMORY_BYTES;
     let other_bytes = task.memory_bytes().saturating_sub(decoding_bytes);
     let LoadStatement { table, role, settings, now_micros, .. } = task.statement;
-    let mut workspace = Workspace::new(resources.clone(), role, CommitDelay::Off);
+    let mut workspace = Workspace::new(resources.clone(), role);
     let mut bindings = workspace.begin_statement(&[], &settings);
     bindings.now_micros = now_micros;
     let settings = TxnSettings { batch_bytes: BATCH_BYTES, ..resources.settings.clone() };
