@@ -3,6 +3,7 @@
 //! It is open-loop. What is due does not depend on how the database is doing, and everything is timed from when it
 //! was due, so a stall is charged to all the work that it delayed.
 
+mod alarms;
 mod analysts;
 pub mod ending;
 pub mod preload;
@@ -20,6 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use self::alarms::Alarms;
 use crate::client::Failure;
 use crate::fleet::Fleet;
 use crate::history::{Errors, History};
@@ -76,6 +78,7 @@ pub struct DriverState {
     tile_connections: Semaphore,
     viewer_connections: Semaphore,
     began: Instant,
+    alarms: Alarms,
     /// Nothing falls due from here on.
     end: AtomicU64,
 }
@@ -114,6 +117,7 @@ impl DriverState {
             tile_connections: Semaphore::new(TILE_CONNECTIONS.max(largest_fleet * TILE_CONNECTIONS_A_NODE)),
             viewer_connections: Semaphore::new(viewers::CONNECTIONS),
             began,
+            alarms: Alarms::start(),
             end: AtomicU64::new(end),
         })
     }
@@ -149,7 +153,7 @@ impl DriverState {
     }
 
     pub async fn sleep_until(&self, at: Micros) {
-        tokio::time::sleep_until(self.began + Duration::from_micros(at)).await;
+        self.alarms.sleep_until(self.began.into_std() + Duration::from_micros(at)).await;
     }
 
     /// Rates and waits since this was last called.
