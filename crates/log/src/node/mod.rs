@@ -19,6 +19,7 @@ mod origin;
 mod peers;
 mod raft;
 mod recovery;
+mod replication;
 mod runtime;
 mod stall;
 mod wal;

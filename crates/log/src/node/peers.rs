@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream, Stream, StreamExt};
+use futures::stream::{BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::{RPCOption, stream_append_sequential};
+use openraft::network::RPCOption;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
     VoteRequest, VoteResponse,
@@ -21,24 +21,25 @@ use silt_core::catalog::MemberState;
 use silt_core::{Error, Result};
 use silt_host::Rpc;
 use silt_host::rpc::{Lane, Request, Routes};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::cluster::{AddressClaim, IdentityFile};
 use super::raft::{LogId, Types, Vote, VoterId};
+use super::replication::{AppendOrder, pipelined};
 use super::runtime::seeded;
 use super::stall::Stall;
 use super::wal::{self, Wal};
 use super::{LogNodeState, Voting};
 use crate::messages::requests;
 
-const ANNOUNCE_AFTER: Duration = Duration::from_millis(10);
 const BULK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A message's timeout grows by one second for each this many bytes.
 const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 20;
 
 requests! {
     Signed<AppendEntries>: "log.raft.append" on Entries -> Appended;
+    Signed<AppendNext>: "log.raft.append_next" on Entries -> Appended;
     Signed<RaftHeartbeat>: "log.raft.pulse" on Quick -> Appended;
     Signed<Ballot>: "log.raft.vote" on Quick -> VoteResponse<Types>;
     Signed<TransferLeaderRequest<Types>>: "log.raft.hand_over" on Quick -> TransferLeaderResponse<Types>;
@@ -55,6 +56,10 @@ struct Signed<M> {
 
 #[derive(Serialize, Deserialize)]
 struct AppendEntries(AppendEntriesRequest<Types>);
+
+/// An append that was sent before the one ahead of it had been answered, and may arrive first.
+#[derive(Serialize, Deserialize)]
+struct AppendNext(AppendEntriesRequest<Types>);
 
 /// An append with no entries, which must not queue behind those with some.
 #[derive(Serialize, Deserialize)]
@@ -129,24 +134,8 @@ impl Peer {
         let result = self.stopped.run_until_cancelled(call).await;
         result.unwrap_or_else(|| Err(Error::retry("this node has stopped"))).map_err(|error| Unreachable::new(&error))
     }
-}
 
-impl RaftNetworkFactory<Types> for Peer {
-    type Network = Self;
-
-    async fn new_client(&mut self, target: VoterId, _: &EmptyNode) -> Self {
-        self.to(target)
-    }
-}
-
-impl RaftNetworkV2<Types> for Peer {
-    type SnapshotData = Bytes;
-
-    async fn append_entries(
-        &mut self,
-        request: AppendEntriesRequest<Types>,
-        _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+    async fn send_append(&self, request: AppendEntriesRequest<Types>, order: AppendOrder) -> Result<AppendResult<Types>, RPCError<Types>> {
         let mut synced = self.wal.synced();
         if self.stall.is_on(*synced.borrow()) {
             return Err(Unreachable::new(&Error::retry("this leader has stalled, and gives way")).into());
@@ -164,7 +153,11 @@ impl RaftNetworkV2<Types> for Peer {
             appended
         } else {
             let began = Instant::now();
-            let reply = self.call(AppendEntries(request), wait).await;
+            let reply = match order {
+                AppendOrder::Alone => self.call(AppendEntries(request), wait).await,
+                // It may have to wait for the sync of those ahead of it too.
+                AppendOrder::Pipelined => self.call(AppendNext(request), wait + BULK_TIMEOUT).await,
+            };
             // A connection that breaks at once says nothing about the link.
             if reply.is_ok() || began.elapsed() >= wait {
                 self.stall.note_append(self.target, reply.is_ok());
@@ -185,30 +178,38 @@ impl RaftNetworkV2<Types> for Peer {
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         })
     }
+}
 
-    /// openraft follows every commit with an empty append that announces it. Under load that is needless, because the
-    /// next entries announce it too.
+impl RaftNetworkFactory<Types> for Peer {
+    type Network = Self;
+
+    async fn new_client(&mut self, target: VoterId, _: &EmptyNode) -> Self {
+        self.to(target)
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.send_append(request, AppendOrder::Alone).await
+    }
+
     fn stream_append<'s, S>(
         &'s mut self,
         requests: S,
-        option: RPCOption,
+        _: RPCOption,
     ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let thinned = stream::unfold((requests.fuse(), true), |(mut requests, is_first)| async move {
-            let mut request = requests.next().await?;
-            let deadline = Instant::now() + ANNOUNCE_AFTER;
-            // The first may be a probe or a heartbeat, which must go as it is.
-            while !is_first
-                && request.entries.is_empty()
-                && let Ok(Some(next)) = timeout_at(deadline, requests.next()).await
-            {
-                request = next;
-            }
-            Some((request, (requests, false)))
-        });
-        stream_append_sequential(self, thinned.boxed(), option)
+        let peer = &*self;
+        let replies = pipelined(requests, move |request, order| peer.send_append(request, order));
+        Box::pin(std::future::ready(Ok(replies.boxed())))
     }
 
     async fn vote(
@@ -255,6 +256,12 @@ impl RaftNetworkV2<Types> for Peer {
 pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     routes.on(node, |node, signed: Signed<AppendEntries>| async move {
         answer(&node, signed, async |voting, AppendEntries(request)| append(voting, request).await).await
+    });
+    routes.on(node, |node, signed: Signed<AppendNext>| async move {
+        let wal = node.voting()?.peers.wal.clone();
+        let in_order = timeout(BULK_TIMEOUT, wal.until_appended(signed.message.0.prev_log_id));
+        in_order.await.map_err(|_| Error::retry("the entries before these have not come"))?;
+        answer(&node, signed, async |voting, AppendNext(request)| append(voting, request).await).await
     });
     routes.on(node, |node, signed: Signed<RaftHeartbeat>| async move {
         answer(&node, signed, async |voting, RaftHeartbeat(request)| append(voting, request).await).await

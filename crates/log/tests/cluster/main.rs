@@ -8,4 +8,5 @@ mod many_clients;
 mod random_faults;
 mod recovery;
 mod replacements;
+mod replication;
 mod serving;

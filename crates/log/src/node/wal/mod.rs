@@ -58,6 +58,7 @@ struct WalShared {
     /// Held for each write, so that they reach the disk in order. `None` after one has failed.
     segments: tokio::sync::Mutex<Option<Segments>>,
     appended: Notify,
+    extended: Notify,
     spares: Arc<Spares>,
     watermark: Arc<Watermark>,
     synced: watch::Sender<LogId>,
@@ -145,6 +146,7 @@ impl Wal {
             state: Mutex::new(state),
             segments: tokio::sync::Mutex::new(Some(segments)),
             appended: Notify::new(),
+            extended: Notify::new(),
             spares,
             watermark,
         })))
@@ -155,6 +157,17 @@ impl Wal {
         let state = self.0.state.lock();
         let voted = state.vote.map_or(0, |vote| vote.leader_id.term);
         (voted.max(state.last().leader_id.term), state.last())
+    }
+
+    /// Waits until the log reaches this entry, synced or not.
+    pub async fn until_appended(&self, entry: Option<LogId>) {
+        loop {
+            let extended = self.0.extended.notified();
+            if Some(self.0.state.lock().last()) >= entry {
+                return;
+            }
+            extended.await;
+        }
     }
 
     /// The last entry that this disk may have synced and then lost, until [`Self::limit_loss`] rules that out.
@@ -356,6 +369,7 @@ impl RaftLogStorage<Types> for Wal {
         }
         state.awaiting_sync.push(callback);
         self.0.appended.notify_one();
+        self.0.extended.notify_waiters();
         Ok(())
     }
 
