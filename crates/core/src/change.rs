@@ -151,6 +151,20 @@ impl Batch {
         Ok(starts)
     }
 
+    /// The changes to the wanted keys, in the same order.
+    pub fn filtered(&self, is_wanted: impl Fn(KeyHash) -> bool) -> Result<Self> {
+        let (mut input, mut kept) = (&self.changes[..], BatchBuilder::default());
+        for hash in self.hashes.iter() {
+            let from_change = input;
+            Change::decode(&mut input)?;
+            if is_wanted(hash) {
+                kept.hashes.extend_from_slice(&hash.0.to_le_bytes());
+                kept.changes.extend_from_slice(&from_change[..from_change.len() - input.len()]);
+            }
+        }
+        Ok(kept.finish(self.table, self.schema))
+    }
+
     #[inline]
     pub fn change_at(&self, start: u32) -> Result<Change<'_>> {
         Change::decode(&mut self.changes.get(start as usize..).unwrap_or_default())

@@ -7,6 +7,8 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use silt_core::{Error, Result};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::{MAGICNUMBER, get_frame_content_size};
@@ -36,6 +38,15 @@ impl Compression {
             Self::Zstd => COMPRESSOR.with_borrow_mut(|it| it.compress(plain)).expect("memory cannot fail").into(),
         }
     }
+}
+
+/// Encodes and compresses a value that is sent, and never stored.
+pub(crate) fn pack(value: &impl Serialize) -> Bytes {
+    Compression::Zstd.compress(&postcard::to_io(value, Vec::new()).expect("writing to memory cannot fail"))
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(packed: &[u8]) -> Result<T> {
+    postcard::from_bytes(&decompress(packed, plain_size(packed)?)?).map_err(Error::corrupt)
 }
 
 /// The size that a Zstandard frame says it will have when it is decompressed.

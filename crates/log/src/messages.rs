@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Catalog;
-use silt_core::{ClusterTaskId, Epoch, Lsn, NodeName, TableId, UnixMillis};
+use silt_core::{ClusterTaskId, Epoch, Lsn, NodeName, Result, TableId, UnixMillis};
 use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
+use crate::record::{PackedRecords, Record};
 use crate::snapshot::{PackedSnapshot, SnapshotUpdate};
 use crate::state_machine::Tenure;
 use crate::{
@@ -110,17 +111,42 @@ pub(crate) struct Leader {
 }
 
 /// A long poll for committed entries. The reply is `None` if they have been truncated.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Follow {
     pub after: Lsn,
+    /// The delta node that asks, if it wants only the changes to its own tablets.
+    pub only_for: Option<NodeName>,
 }
 
 /// The entries up to `through` that had any effect. The log itself has reached `committed`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FeedPage {
-    pub entries: Vec<Decided>,
+    pub entries: FeedEntries,
     pub through: Lsn,
     pub committed: Lsn,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum FeedEntries {
+    Whole(Vec<Decided>),
+    /// `omitted_bytes` is the size of the changes that were left out.
+    Filtered { records: PackedRecords, omitted_bytes: u64 },
+}
+
+impl FeedEntries {
+    pub fn size_bytes(&self) -> u64 {
+        match self {
+            Self::Whole(entries) => entries.iter().map(|entry| entry.proposal.size_bytes()).sum(),
+            Self::Filtered { records, .. } => records.size_bytes(),
+        }
+    }
+
+    pub fn unpack(&self) -> Result<Vec<Record>> {
+        match self {
+            Self::Whole(entries) => entries.iter().map(Decided::record).collect(),
+            Self::Filtered { records, .. } => records.unpack(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -129,6 +155,12 @@ pub(crate) struct Decided {
     pub at: UnixMillis,
     pub proposal: Proposal,
     pub decisions: Arc<[Decision]>,
+}
+
+impl Decided {
+    pub fn record(&self) -> Result<Record> {
+        self.proposal.record(self.lsn, self.at, &self.decisions)
+    }
 }
 
 /// A linearizable read of what has changed since `known`.

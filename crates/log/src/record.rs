@@ -5,9 +5,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Edit;
 use silt_core::change::Batch;
-use silt_core::{Lsn, TableId, UnixMillis};
+use silt_core::{Lsn, Result, TableId, UnixMillis};
 
 use crate::StagingId;
+use crate::compression::{pack, unpack};
 
 /// One entry. A snapshot at `lsn` sees all of its steps.
 ///
@@ -21,6 +22,35 @@ pub struct Record {
     pub steps: Vec<Step>,
     /// False for a commit from before data version 12. It must be applied as it was then, whatever that costs.
     pub is_bounded: bool,
+}
+
+impl Record {
+    /// The size of its changes, which is nearly all of its size.
+    pub fn change_bytes(&self) -> u64 {
+        let size_bytes = |step: &Step| match step {
+            Step::Write(batch) | Step::Stage { batch, .. } => batch.size_bytes() as u64,
+            _ => 0,
+        };
+        self.steps.iter().map(size_bytes).sum()
+    }
+}
+
+/// Records that are compressed together, to be sent.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PackedRecords(Bytes);
+
+impl PackedRecords {
+    pub fn pack(records: &[Record]) -> Self {
+        Self(pack(&records))
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    pub fn unpack(&self) -> Result<Vec<Record>> {
+        unpack(&self.0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,4 +81,17 @@ pub enum Feed {
     Records { records: Vec<Record>, through: Lsn, committed: Lsn },
     /// The entries that were asked for have been truncated. The consumer must start again from the last checkpoint.
     Truncated,
+}
+
+/// A page of the feed that may lack the writes which its reader does not need.
+pub struct FilteredFeed {
+    pub feed: Feed,
+    /// The size of those writes. The reader has got past them too, so they count towards its speed.
+    pub omitted_bytes: u64,
+}
+
+impl From<Feed> for FilteredFeed {
+    fn from(feed: Feed) -> Self {
+        Self { feed, omitted_bytes: 0 }
+    }
 }

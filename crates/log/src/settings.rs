@@ -59,6 +59,9 @@ silt_core::settings! {
         /// Delta nodes read the log from the leader, which has it soonest, while they need no more than this between
         /// them. Above it they read from the other log nodes.
         pub leader_feed_bytes_per_second: u64 = 96 * MIB,
+        /// With at least this many delta nodes, each is sent only the rows of its own tablets. That spares the network, and
+        /// costs the log nodes some CPU.
+        pub min_filtered_feed_nodes: usize = 4,
 
         // Off by default. It gains a log that starts again after it has lost writes, or two of its disks; that gain was
         // not measured. It is off because acknowledged writes may be gone, and only the operator can accept that. Turn

@@ -10,7 +10,7 @@ use silt_delta::{DeltaNode, LogFeed};
 use silt_fold::Context;
 use silt_host::Host;
 use silt_host::simulated::MemoryNetwork;
-use silt_log::{Feed, LogClient, LogNode, Report};
+use silt_log::{Feed, FilteredFeed, LogClient, LogNode, Report};
 use silt_node::settings::Settings;
 use silt_node::{DeltaRole, LogRole, Node};
 use silt_store::Store;
@@ -117,6 +117,23 @@ impl LogFeed for Tapped {
 
     async fn follow(&self, after: Lsn) -> Result<Feed> {
         self.0.follow(after).await.inspect(|feed| self.1.iter().for_each(|tap| tap(after, feed)))
+    }
+
+    async fn follow_for(&self, node: &NodeName, after: Lsn) -> Result<FilteredFeed> {
+        let page = self.0.follow_for(node, after).await?;
+        let Some(tap) = &self.1 else { return Ok(page) };
+        match page.feed {
+            // The tap must hear every write before any node has applied it.
+            Feed::Records { through: end, .. } if page.omitted_bytes > 0 => {
+                let mut heard = after;
+                while heard < end {
+                    let Feed::Records { through, .. } = self.follow(heard).await? else { return Ok(Feed::Truncated.into()) };
+                    heard = through;
+                }
+            }
+            _ => tap(after, &page.feed),
+        }
+        Ok(page)
     }
 
     async fn given_up(&self) -> Result<Vec<NodeName>> {

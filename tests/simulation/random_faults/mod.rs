@@ -57,6 +57,9 @@ const RESUMES_WITHIN: Duration = Duration::from_secs(60);
 /// After the end of a statement. It allows for a heartbeat and a round of the scheduler, many times over.
 const PINS_RELEASED_WITHIN: Duration = Duration::from_secs(10);
 
+/// From this seed on, the feed is filtered however few delta nodes there are.
+const FIRST_SEED_OF_FILTERED_FEEDS: u64 = 1_000_000;
+
 /// How often each thing happened.
 type Counts = BTreeMap<&'static str, u64>;
 
@@ -85,6 +88,14 @@ fn every_promise_is_kept() {
         let common = ["committed", "reads", "stagings", "swaps", "checkpoints", "collections", "pinned reads"];
         assert!(rare.into_iter().all(|what| total.contains_key(what)));
         assert!(common.into_iter().all(|what| total[what] > total["seeds"]));
+    }
+}
+
+#[test]
+fn tablets_move_and_split_under_filtered_feeds() {
+    let total = total_of(seeds("1000000..1000060"), ClientMix::Plain);
+    if total["seeds"] >= 60 {
+        assert!(["splits", "moves"].into_iter().all(|what| total.contains_key(what)));
     }
 }
 
@@ -170,6 +181,9 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     // Rollups are saved only if history is kept.
     if has_history || (has_rollups && seed >= 40) {
         settings.retention = ms(&mut random, &[0, 8000, 100_000]);
+    }
+    if seed >= FIRST_SEED_OF_FILTERED_FEEDS {
+        settings.log.min_filtered_feed_nodes = 0;
     }
     let is_history_brief = settings.retention < Duration::from_secs(10);
     let is_budget_small = settings.delta.budget_bytes.min(settings.log.budget_bytes) < 1 << 20;

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::damage::Damage;
 use super::dispatcher::{Dispatcher, DispatcherScope};
+use super::progress::FeedScope;
 use super::rest::until_rebuild_can_succeed;
 use super::tail::{Relay, rebuild_all, rebuild_some, truncated};
 use super::{DeltaState, LogFeed, Served};
@@ -128,7 +129,9 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
                 // Throttled writers get half of what the node counts as received, and the chaser must gain on them.
                 return log.follow(dispatcher.through).await;
             }
-            node.read_log(log, dispatcher.through).await
+            // The chaser is relayed these pages, and its tablets might leave and come back meanwhile.
+            let scope = if is_chased { FeedScope::Whole } else { FeedScope::Placed };
+            node.read_log(log, dispatcher.through, scope).await
         };
         let (feed, chaser) = beside(&mut chase, ask).await;
         let chaser = match feed {
@@ -257,7 +260,7 @@ pub async fn run_to(
 /// Takes one reply of the log, but nothing past `target`.
 async fn read_on(node: &DeltaState, log: &impl LogFeed, dispatcher: &mut Dispatcher, target: Lsn) -> Result<()> {
     node.until_room(log, dispatcher.purpose, dispatcher.through).await?;
-    match node.read_log(log, dispatcher.through).await? {
+    match node.read_log(log, dispatcher.through, FeedScope::Whole).await? {
         Feed::Records { records, through, .. } => dispatcher.advance(records, through.min(target)).await,
         Feed::Truncated => return Err(truncated(dispatcher.through)),
     }

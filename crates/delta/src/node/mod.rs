@@ -43,7 +43,7 @@ use silt_core::catalog::{self, Catalog, Member, MemberState};
 use silt_core::{Epoch, Error, Lsn, NodeName, Result, TabletId};
 use silt_host::rpc::Routes;
 use silt_host::{Host, watch};
-use silt_log::{DeltaReport, Feed, LogClient, Report};
+use silt_log::{DeltaReport, Feed, FilteredFeed, LogClient, Report};
 use silt_part::Vector;
 use silt_store::Store;
 
@@ -76,6 +76,10 @@ pub trait LogFeed: Send + Sync + 'static {
     }
     /// What comes after `after`. Waits a little if there is nothing yet.
     fn follow(&self, after: Lsn) -> impl Future<Output = Result<Feed>> + Send;
+    /// The same, perhaps without the writes to tablets that were not on this node at the time.
+    fn follow_for(&self, _node: &NodeName, after: Lsn) -> impl Future<Output = Result<FilteredFeed>> + Send {
+        async move { self.follow(after).await.map(FilteredFeed::from) }
+    }
     /// The delta nodes that the leader does not wait for. A stand-in waits for all.
     fn given_up(&self) -> impl Future<Output = Result<Vec<NodeName>>> + Send {
         std::future::ready(Ok(Vec::new()))
@@ -99,6 +103,10 @@ impl LogFeed for LogClient {
 
     async fn follow(&self, after: Lsn) -> Result<Feed> {
         self.follow(after).await
+    }
+
+    async fn follow_for(&self, node: &NodeName, after: Lsn) -> Result<FilteredFeed> {
+        self.follow_for(node, after).await
     }
 
     async fn given_up(&self) -> Result<Vec<NodeName>> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::{Lsn, Result};
-use silt_log::{Feed, Progress, Record, Step};
+use silt_log::{Feed, FilteredFeed, Progress, Record};
 use silt_store::Store;
 use tokio::time::Instant;
 
@@ -103,20 +103,27 @@ impl DeltaState {
     }
 
     /// Reads the log, and counts what arrives.
-    pub(super) async fn read_log(&self, log: &impl LogFeed, after: Lsn) -> Result<Feed> {
-        let feed = log.follow(after).await?;
+    pub(super) async fn read_log(&self, log: &impl LogFeed, after: Lsn, scope: FeedScope) -> Result<Feed> {
+        let FilteredFeed { feed, omitted_bytes } = match scope {
+            FeedScope::Whole => log.follow(after).await?.into(),
+            FeedScope::Placed => log.follow_for(&self.name, after).await?,
+        };
         if let Feed::Records { records, .. } = &feed {
-            self.read_progress.count_received(change_bytes(records));
+            self.read_progress.count_received(change_bytes(records) + omitted_bytes);
         }
         Ok(feed)
     }
 }
 
-/// The size of the changes in these records, which is nearly all of their size.
+/// Which writes a reader of the log needs.
+#[derive(Clone, Copy)]
+pub enum FeedScope {
+    /// A tablet that has come to this node is rebuilt from writes that were made while it was elsewhere.
+    Whole,
+    /// Those to the tablets that were placed on this node when they were made.
+    Placed,
+}
+
 pub fn change_bytes(records: &[Record]) -> u64 {
-    let size_bytes = |step: &Step| match step {
-        Step::Write(batch) | Step::Stage { batch, .. } => batch.size_bytes() as u64,
-        _ => 0,
-    };
-    records.iter().flat_map(|record| &record.steps).map(size_bytes).sum()
+    records.iter().map(Record::change_bytes).sum()
 }

@@ -12,6 +12,7 @@ use silt_core::catalog::{Catalog, MemberState};
 use silt_core::{Lsn, NodeName};
 use tokio::time::{Instant, sleep_until};
 
+use super::progress::FeedScope;
 use super::{DeltaState, LogFeed};
 
 /// At the usual size of a page, this pace shows a few times the speed that the leader asks for, and no more.
@@ -35,7 +36,7 @@ pub async fn until_rebuild_can_succeed(node: &DeltaState, log: &impl LogFeed) {
         loop {
             let next_at = Instant::now() + PROBE_INTERVAL;
             let checkpoint_lsn = log.catalog().checkpoint.as_ref().map_or(Lsn::ZERO, |checkpoint| checkpoint.lsn);
-            node.read_log(log, checkpoint_lsn).await.ok();
+            node.read_log(log, checkpoint_lsn, FeedScope::Whole).await.ok();
             sleep_until(next_at).await;
         }
     };

@@ -28,7 +28,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::dispatcher::{Dispatcher, DispatcherScope};
-use super::progress::change_bytes;
+use super::progress::{FeedScope, change_bytes};
 use super::spill::SpillFile;
 use super::{DeltaState, LogFeed, Purpose};
 use crate::settings::UPKEEP_INTERVAL;
@@ -99,7 +99,7 @@ pub async fn rebuild_all(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<D
     tokio::select! {
         biased;
         dispatcher = rebuild => dispatcher,
-        Err(error) = copy_log(node, log, checkpoint_lsn, Lsn(u64::MAX), keep, note_read) => Err(error),
+        Err(error) = copy_log(node, log, FeedScope::Placed, checkpoint_lsn, Lsn(u64::MAX), keep, note_read) => Err(error),
     }
 }
 
@@ -144,7 +144,7 @@ pub async fn rebuild_some(
         let (old_through, new_through) = *copied;
         node.read_progress.advance_second(if old_through < began_at { old_through } else { new_through });
     };
-    let copy_old = copy_log(node, log, checkpoint_lsn, began_at, keep_old, |lsn| note_read(&|copied| copied.0 = lsn));
+    let copy_old = copy_log(node, log, FeedScope::Whole, checkpoint_lsn, began_at, keep_old, |lsn| note_read(&|copied| copied.0 = lsn));
     let copy_new = copy_relayed(node, pages, keep_new, |lsn| note_read(&|copied| copied.1 = lsn));
     tokio::select! {
         biased;
@@ -236,6 +236,7 @@ async fn replay(node: &DeltaState, dispatcher: &mut Dispatcher, file: SpillFile)
 async fn copy_log(
     node: &DeltaState,
     log: &impl LogFeed,
+    scope: FeedScope,
     mut after: Lsn,
     until: Lsn,
     keep: mpsc::Sender<SpillFile>,
@@ -244,7 +245,7 @@ async fn copy_log(
     while after < until
         && let Ok(room) = keep.reserve().await
     {
-        let (records, through, committed) = match node.read_log(log, after).await {
+        let (records, through, committed) = match node.read_log(log, after, scope).await {
             Ok(Feed::Records { records, through, committed }) => (records, through, committed),
             Ok(Feed::Truncated) => return Err(truncated(after)),
             Err(_) => (Vec::new(), after, after),

@@ -1,7 +1,7 @@
 //! Reads the feed, from the leader while that is cheap and otherwise from a follower.
 //!
 //! The leader has each entry a few milliseconds sooner, and a query waits until the delta nodes have its snapshot. But
-//! each delta node takes a whole copy of the log, over the link that replication needs. So a reader turns to a
+//! the delta nodes take two copies of the log or more, over the link that replication needs. So a reader turns to a
 //! [follower](super::routing) when the delta nodes together need more than `log.leader_feed_bytes_per_second`, and
 //! whenever it has a backlog. The second rule relieves a leader whose link is too slow to reach that rate, so it
 //! does not apply over loopback.
@@ -12,15 +12,15 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use silt_core::catalog::{MemberState, Role};
-use silt_core::{Lsn, Result};
+use silt_core::{Lsn, NodeName, Result};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::LogClient;
 use super::link::{CALL_MARGIN, LeaderLink};
-use crate::Feed;
-use crate::messages::{FeedPage, Follow};
+use crate::messages::{FeedEntries, FeedPage, Follow};
 use crate::settings::POLL_WAIT;
+use crate::{Feed, FilteredFeed};
 
 /// The most that is added to the deadline for a page, on a slow link.
 const MAX_EXTRA_WAIT: Duration = Duration::from_secs(30);
@@ -46,8 +46,8 @@ struct Trial {
     pages: u32,
 }
 
-/// A request in flight for the page after an LSN.
-pub(super) type ReadAhead = (Lsn, AbortOnDropHandle<Result<Feed>>);
+/// A request in flight for the next page.
+pub(super) type ReadAhead = (Follow, AbortOnDropHandle<Result<FilteredFeed>>);
 
 /// What decides whether the feed is read from the leader or from a follower.
 #[derive(Clone, Copy)]
@@ -69,22 +69,36 @@ struct FeedLoad {
 impl LogClient {
     /// Returns the records after this LSN. It waits a little if there are none yet.
     pub async fn follow(&self, after: Lsn) -> Result<Feed> {
-        let ahead = self.0.read_ahead.lock().take_if(|(from, _)| *from == after);
-        let feed = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
-            Some(Ok(Ok(feed))) => feed,
-            _ => self.0.feed.read(after).await?,
+        Ok(self.read_page(Follow { after, only_for: None }).await?.feed)
+    }
+
+    /// The same, but in a large cluster it leaves out the writes to tablets that were not on this delta node at the time.
+    pub async fn follow_for(&self, node: &NodeName, after: Lsn) -> Result<FilteredFeed> {
+        let is_large = delta_nodes(self.link()) >= self.link().settings.min_filtered_feed_nodes;
+        self.read_page(Follow { after, only_for: is_large.then(|| node.clone()) }).await
+    }
+
+    async fn read_page(&self, request: Follow) -> Result<FilteredFeed> {
+        let ahead = self.0.read_ahead.lock().take_if(|(asked, _)| *asked == request);
+        let page = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
+            Some(Ok(Ok(page))) => page,
+            _ => self.0.feed.clone().read(request.clone()).await?,
         };
-        if let Feed::Records { through, committed, .. } = feed
+        if let Feed::Records { through, committed, .. } = page.feed
             && through < committed
         {
             // The caller is behind, so fetch the next page now. The network would otherwise be idle while this one is
             // dispatched.
-            let reader = self.0.feed.clone();
-            let fetch = AbortOnDropHandle::new(tokio::spawn(async move { reader.read(through).await }));
-            *self.0.read_ahead.lock() = Some((through, fetch));
+            let next = Follow { after: through, ..request };
+            let fetch = AbortOnDropHandle::new(tokio::spawn(self.0.feed.clone().read(next.clone())));
+            *self.0.read_ahead.lock() = Some((next, fetch));
         }
-        Ok(feed)
+        Ok(page)
     }
+}
+
+fn delta_nodes(link: &LeaderLink) -> usize {
+    link.latest().catalog.members_with(Role::Delta).filter(|it| it.state != MemberState::Down).count()
 }
 
 impl FeedReader {
@@ -100,18 +114,18 @@ impl FeedReader {
         Self { link, load: Mutex::new(load), trial: Mutex::default() }
     }
 
-    async fn read(&self, after: Lsn) -> Result<Feed> {
+    async fn read(self: Arc<Self>, request: Follow) -> Result<FilteredFeed> {
         let asked = Instant::now();
-        let page = match self.ask_a_follower(after).await {
+        let page = match self.ask_a_follower(request.clone()).await {
             Some(page) => Some(page),
-            None => self.ask_the_leader(after).await?,
+            None => self.ask_the_leader(request).await?,
         };
-        let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated) };
-        let size_bytes = entries.iter().map(|entry| entry.proposal.size_bytes()).sum();
+        let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated.into()) };
+        let size_bytes = entries.size_bytes();
         self.note_page(size_bytes, through < committed, asked.elapsed());
-        let unpack = move || entries.iter().map(|it| it.proposal.record(it.lsn, it.at, &it.decisions)).collect();
-        let records: Result<_> = self.link.compute(size_bytes, unpack).await;
-        Ok(Feed::Records { records: records?, through, committed })
+        let omitted_bytes = if let FeedEntries::Filtered { omitted_bytes, .. } = entries { omitted_bytes } else { 0 };
+        let records = self.link.compute(size_bytes, move || entries.unpack()).await?;
+        Ok(FilteredFeed { feed: Feed::Records { records, through, committed }, omitted_bytes })
     }
 
     fn note_page(&self, size_bytes: u64, has_backlog: bool, took: Duration) {
@@ -121,8 +135,7 @@ impl FeedReader {
         let (began, period_bytes) = load.period;
         let mut is_heavy = has_backlog && !self.link.is_on_one_machine();
         if began.elapsed() >= RATE_PERIOD {
-            let catalog = self.link.latest().catalog;
-            let readers = catalog.members_with(Role::Delta).filter(|it| it.state != MemberState::Down).count();
+            let readers = delta_nodes(&self.link);
             let bytes_per_second = (readers as u64 * period_bytes) as f64 / began.elapsed().as_secs_f64();
             is_heavy |= bytes_per_second > self.link.settings.leader_feed_bytes_per_second as f64;
             load.period = (Instant::now(), 0);
@@ -132,7 +145,7 @@ impl FeedReader {
         }
     }
 
-    async fn ask_a_follower(&self, after: Lsn) -> Option<FeedPage> {
+    async fn ask_a_follower(&self, request: Follow) -> Option<FeedPage> {
         let FeedLoad { last_heavy, last_failure, extra_wait, full_page_time, .. } = *self.load.lock();
         let has_just_failed = last_failure.is_some_and(|at| at.elapsed() < POLL_WAIT);
         // A reader on a very slow link takes too little to burden the leader.
@@ -143,7 +156,7 @@ impl FeedReader {
         let follower = self.link.routing.lock().follower(leader.as_deref())?.to_owned();
         // A follower with nothing new keeps the request for `POLL_WAIT`, so one that is behind also times out.
         let wait = POLL_WAIT + 2 * full_page_time;
-        let reply = self.link.host.rpc.call(&follower, &self.link.witnessed(Follow { after }), wait).await;
+        let reply = self.link.host.rpc.call(&follower, &self.link.witnessed(request), wait).await;
         let page = reply.ok().and_then(|reply| self.link.see(reply));
         match &page {
             Some(page) => {
@@ -173,9 +186,9 @@ impl FeedReader {
     }
 
     /// Another node stands in for the leader while that is out of touch.
-    async fn ask_the_leader(&self, after: Lsn) -> Result<Option<FeedPage>> {
+    async fn ask_the_leader(&self, request: Follow) -> Result<Option<FeedPage>> {
         let link = &self.link;
-        let request = link.witnessed(Follow { after });
+        let request = link.witnessed(request);
         let began = Instant::now();
         loop {
             let wait = POLL_WAIT + CALL_MARGIN + self.load.lock().extra_wait;

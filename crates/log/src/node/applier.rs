@@ -18,18 +18,19 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::Catalog;
 use silt_core::envelope::Format;
 use silt_core::error::SqlState;
-use silt_core::{Error, Lsn, Result};
+use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::{Host, watch};
 use silt_store::Store;
 
 use super::checkpointed::CheckpointedSequences;
 use super::cluster::Cluster;
 use super::damage::aside_name;
+use super::feed_filter::{FeedFilter, UnpackedEntries};
 use super::history::{History, Totals};
 use super::origin::{read_first_state, read_origin};
 use super::raft::{LogId, RaftEntry, Types, genesis, log_id, snapshot_meta};
 use super::wal::Wal;
-use crate::messages::{Decided, FeedPage, SeenEntry};
+use crate::messages::{Decided, FeedEntries, FeedPage, SeenEntry};
 use crate::proposal::{Command, Reply};
 use crate::snapshot::{CatalogUpdate, LastWrites, SnapshotUpdate};
 use crate::{LogSettings, Maintenance, StateMachine};
@@ -59,6 +60,7 @@ struct ApplierState {
     voters: usize,
     message_bytes: u64,
     applied: Mutex<Applied>,
+    unpacked: UnpackedEntries,
     last_applied: watch::Sender<LogId>,
     last_edit: watch::Sender<Lsn>,
     /// The last entry of the image on disk. Held while that is written or read.
@@ -257,6 +259,7 @@ impl Applier {
             last_edit: watch::Sender::new(image.state.lsn()),
             saved: tokio::sync::Mutex::new(image.last),
             applied: Mutex::new(Applied::at(image)),
+            unpacked: UnpackedEntries::default(),
         }))
     }
 
@@ -273,14 +276,15 @@ impl Applier {
     }
 
     /// The next entries of the feed, or `None` if they are gone.
-    pub async fn page(&self, after: Lsn) -> Result<Option<FeedPage>> {
-        let (verdicts, committed) = {
-            let applied = self.applied();
-            (applied.history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.message_bytes), applied.state().lsn())
+    pub async fn page(&self, after: Lsn, only_for: Option<NodeName>) -> Result<Option<FeedPage>> {
+        let (verdicts, committed, filter) = {
+            let Applied { history, now: StateImage { state, .. }, .. } = &*self.applied();
+            let filter = |reader| FeedFilter { reader, catalog: state.catalog().clone(), last_moves: history.last_moves.clone() };
+            (history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.message_bytes), state.lsn(), only_for.map(filter))
         };
         let Some(verdicts) = verdicts else { return Ok(None) };
         if verdicts.is_empty() {
-            return Ok(Some(FeedPage { entries: Vec::new(), through: after, committed }));
+            return Ok(Some(FeedPage { entries: FeedEntries::Whole(Vec::new()), through: after, committed }));
         }
         let entries = self.0.wal.read(after.0 + 1..after.0 + 1 + verdicts.len() as u64, u64::MAX).await?;
         let Some(through) = entries.last().map(|entry| Lsn(entry.log_id.index)) else { return Ok(None) };
@@ -291,7 +295,12 @@ impl Applier {
             }
             _ => None,
         });
-        Ok(Some(FeedPage { entries: entries.collect(), through, committed }))
+        let (entries, shared) = (Vec::from_iter(entries), self.0.clone());
+        let entries = match filter {
+            Some(filter) => self.0.host.cores.foreground(move || filter.apply(&entries, &shared.unpacked)).await?,
+            None => FeedEntries::Whole(entries),
+        };
+        Ok(Some(FeedPage { entries, through, committed }))
     }
 
     fn announce(&self, applied: &Applied) {

@@ -6,9 +6,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use silt_core::catalog::Edit;
 use silt_core::envelope::encoded_bytes;
-use silt_core::{Lsn, UnixMillis};
+use silt_core::{Lsn, TabletId, UnixMillis};
 
 use super::new_chunks::NewChunks;
 use crate::proposal::{BatchHeader, Command, Decision};
@@ -30,6 +31,8 @@ pub(super) struct History {
     /// No later entry is worth a checkpoint.
     pub last_change: Lsn,
     pub new_chunks: NewChunks,
+    /// When each tablet was last given other replicas, if that was after `start`.
+    pub last_moves: OrdMap<TabletId, Lsn>,
 }
 
 #[derive(Clone)]
@@ -86,8 +89,8 @@ impl Totals {
 
 impl History {
     pub fn after(start: Lsn) -> Self {
-        let (before_start, entries, edits, new_chunks) = Default::default();
-        Self { start, before_start, entries, edits, edits_start: start, edits_bytes: 0, last_change: start, new_chunks }
+        let (before_start, entries, edits, new_chunks, last_moves) = Default::default();
+        Self { start, before_start, entries, edits, edits_start: start, edits_bytes: 0, last_change: start, new_chunks, last_moves }
     }
 
     fn end(&self) -> Lsn {
@@ -124,6 +127,9 @@ impl History {
             if let Decision::Edit(edit) = decision {
                 edit_bytes += encoded_bytes(edit);
                 self.edits.push_back((lsn, edit.clone()));
+                if let Edit::PlaceTablet { tablet, .. } = edit {
+                    self.last_moves.insert(*tablet, lsn);
+                }
             }
         }
         self.edits_bytes += edit_bytes;
@@ -180,6 +186,13 @@ impl History {
             && let Some(verdict) = self.entries.pop_front()
         {
             (self.start, self.before_start) = (self.start.next(), verdict.totals);
+            for decision in verdict.decisions.iter() {
+                if let Decision::Edit(Edit::PlaceTablet { tablet, .. }) = decision
+                    && self.last_moves.get(tablet) == Some(&self.start)
+                {
+                    self.last_moves.remove(tablet);
+                }
+            }
         }
         self.start
     }

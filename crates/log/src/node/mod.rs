@@ -9,6 +9,7 @@ mod checkpointed;
 mod cluster;
 mod damage;
 mod downloads;
+mod feed_filter;
 #[cfg(test)]
 mod formats;
 mod handover;
@@ -360,10 +361,10 @@ impl Voting {
         })
     }
 
-    async fn follow(self: Arc<Self>, Follow { after }: Follow) -> Result<Option<FeedPage>> {
+    async fn follow(self: Arc<Self>, Follow { after, only_for }: Follow) -> Result<Option<FeedPage>> {
         let mut applied = self.applier.last_applied();
         timeout(POLL_WAIT, applied.wait_for(|applied| applied.index > after.0)).await.ok();
-        self.applier.page(after).await
+        self.applier.page(after, only_for).await
     }
 
     /// After each checkpoint, saves the state machine as of that checkpoint, and drops the entries before it.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use silt_core::catalog::{Member, MemberState, Role};
-use silt_core::{KeyHash, Lsn};
-use silt_log::{LogClient, LogSettings, Maintenance, Report};
+use silt_core::{ColumnType, KeyHash, Lsn, NodeName, Schema, TableId};
+use silt_log::{CommitRequest, Ddl, Feed, LogClient, LogSettings, Maintenance, Report};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -77,6 +77,47 @@ async fn a_heavy_feed_is_shared_by_the_followers_that_keep_up() {
     stream(&writer, &readers).await;
     let [leader, slow, other] = replied_bytes(&cluster).await;
     assert!(10 * (leader + slow) < other, "{leader}, {slow}, {other}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delta_node_is_sent_the_rows_of_the_tablets_that_it_held_at_the_time() {
+    const WIDE: TableId = TableId(3);
+    let (cluster, writer) = Cluster::start(4, LogSettings::default()).await;
+    let names = Vec::from_iter((0..8).map(|number| format!("delta-{number}")));
+    let readers = join_all(names.iter().map(|name| join(&cluster, name.clone(), Role::Delta))).await;
+    sleep(secs(1)).await;
+    let create = Ddl::create_table("wide", Schema::new(&[("k", ColumnType::BigInt)], 1), 8);
+    writer.commit(CommitRequest::of([create.into()])).await.unwrap();
+    let start = writer.snapshot().await.unwrap();
+    let tablet_of = |key: u64| &start.catalog.tablets[&start.catalog.tables[&WIDE].tablet_of(KeyHash::of(&key.to_be_bytes()))];
+    let read = async |node: usize, after| {
+        let page = readers[node].0.follow_for(&names[node].as_str().into(), after).await.unwrap();
+        let Feed::Records { records, through, .. } = page.feed else { panic!("the log is gone") };
+        (keys(&records), through, page.omitted_bytes)
+    };
+    let own_keys = |node: usize, keys: std::ops::Range<u64>| {
+        Vec::from_iter(keys.filter(|&key| tablet_of(key).replicas.contains(&names[node].as_str().into())))
+    };
+
+    // The second entry has nothing for most nodes.
+    for (after, written) in [(start.lsn, 0..1000), (start.lsn.next(), 1000..1001)] {
+        writer.commit(upsert(WIDE, written.clone())).await.unwrap();
+        for node in 0..8 {
+            let own = own_keys(node, written.clone());
+            let omitted_bytes = batch(WIDE, written.clone()).size_bytes() - batch(WIDE, own.clone()).size_bytes();
+            assert!(own.len() < 350);
+            assert_eq!(read(node, after).await, (own, after.next(), omitted_bytes as u64));
+        }
+    }
+
+    // A node that is behind still serves the snapshots from before its tablet left.
+    let moved = tablet_of(own_keys(0, 0..1000)[0]);
+    let replicas = Vec::from_iter(names[6..].iter().map(|name| NodeName::from(name.as_str())));
+    writer.propose(Maintenance::PlaceTablet { tablet: moved.id, replicas }).await.unwrap();
+    writer.commit(upsert(WIDE, 2000..3000)).await.unwrap();
+    let mut expected = own_keys(0, 0..1001);
+    expected.extend(own_keys(0, 2000..3000).into_iter().filter(|&key| tablet_of(key).id != moved.id));
+    assert_eq!(read(0, start.lsn).await.0, expected);
 }
 
 /// The delay is too short to count as lag, but it lets only two thirds of the pages through.
