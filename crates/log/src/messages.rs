@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Catalog;
+use silt_core::change::KeyHashes;
 use silt_core::{ClusterTaskId, Epoch, Lsn, NodeName, Result, TableId, UnixMillis};
 use silt_host::rpc::{Lane, Request};
 
@@ -51,6 +52,7 @@ requests! {
     IsResend: "log.is_resend" on Quick -> bool;
     GetCheckpointState: "log.cut" on Bulk -> CheckpointState;
     GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;
+    FindWrittenKeys: "log.written_keys" on Bulk -> Option<KeyHashes>;
 }
 
 /// A committed entry. A log that has gone back uses LSNs and terms again, but hardly at the same time of its clock.
@@ -259,3 +261,12 @@ pub(crate) struct GetCheckpointState(pub Lsn);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetCatalog(pub Lsn);
+
+/// Asks which of these keys were written between two LSNs. The reply is `None` if the node cannot tell.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindWrittenKeys {
+    pub table: TableId,
+    pub keys: KeyHashes,
+    pub after: Lsn,
+    pub through: Lsn,
+}

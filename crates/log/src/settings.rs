@@ -34,6 +34,11 @@ silt_core::settings! {
         pub proposal_bytes: usize = 2 << 20,
         /// How long a table lock blocks other writers if its holder does not renew it.
         pub lock_lease: Duration = Duration::from_secs(2),
+        /// For how long log nodes remember which keys were written. A write that read its rows longer ago than this, on a busy
+        /// cluster, must read them or the log again before it commits.
+        pub key_history: Duration = Duration::from_secs(30),
+        /// The most memory that this may take. Each change takes 8 bytes.
+        pub key_history_bytes: u64 = 512 * MIB,
 
         /// Writers are refused when this much of the log is not yet covered by a checkpoint.
         pub budget_bytes: u64 = 8 * GIB,

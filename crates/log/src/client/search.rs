@@ -1,5 +1,5 @@
-//! Finds the keys that were written between two LSNs by reading the log's own entries, which reach much further back
-//! than the state machine's memory.
+//! Finds the keys that were written between two LSNs, once the state machine has forgotten them. The leader can tell for the last
+//! half minute. Further back, it takes a search of the log's own entries.
 //!
 //! A staging that commits inside the range may have pieces before it:
 //!
@@ -13,17 +13,41 @@
 use std::collections::BTreeMap;
 
 use hashbrown::HashSet;
+use itertools::Itertools;
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::KeyHashes;
 use silt_core::{KeyHash, Lsn, Result, TableId};
 
 use super::LogClient;
+use crate::messages::FindWrittenKeys;
 use crate::{Feed, Step};
 
 /// The most hashes that a search keeps.
 const MAX_KEYS: usize = 16 << 20;
+const MAX_KEYS_IN_REQUEST: usize = 1 << 20;
 
 impl LogClient {
+    /// Those of these keys that were written after `after`, up to `through`. Returns `None` if the leader cannot tell.
+    pub async fn keys_written_lately(
+        &self,
+        table: TableId,
+        mut keys: impl Iterator<Item = KeyHash>,
+        after: Lsn,
+        through: Lsn,
+    ) -> Result<Option<KeyHashes>> {
+        let mut found = Vec::new();
+        loop {
+            let keys = KeyHashes::from_iter(keys.by_ref().take(MAX_KEYS_IN_REQUEST));
+            if keys.is_empty() {
+                return Ok(Some(found.iter().map(KeyHashes::iter).kmerge().collect()));
+            }
+            match self.link().ask(&FindWrittenKeys { table, keys, after, through }).await? {
+                Some(written) => found.push(written),
+                None => return Ok(None),
+            }
+        }
+    }
+
     /// The wanted keys that were written after `since`, at least up to `until`. `earlier` is any catalog from no later than `since`.
     ///
     /// Returns `None` if any key may have been written: the entries are gone, there are too many keys, or the table was

@@ -27,6 +27,7 @@ use super::cluster::Cluster;
 use super::damage::aside_name;
 use super::feed_filter::{FeedFilter, UnpackedEntries};
 use super::history::{History, Totals};
+use super::key_history::KeyHistory;
 use super::origin::{read_first_state, read_origin};
 use super::raft::{LogId, RaftEntry, Types, genesis, log_id, snapshot_meta};
 use super::wal::Wal;
@@ -58,7 +59,7 @@ struct ApplierState {
     host: Host,
     wal: Wal,
     voters: usize,
-    message_bytes: u64,
+    settings: LogSettings,
     applied: Mutex<Applied>,
     unpacked: UnpackedEntries,
     last_applied: watch::Sender<LogId>,
@@ -70,6 +71,7 @@ struct ApplierState {
 pub(super) struct Applied {
     pub now: StateImage,
     pub history: History,
+    pub keys: KeyHistory,
     /// The state at the latest checkpoint to have begun.
     pub at_checkpoint: StateImage,
     /// The state at the latest finished checkpoint, until it has been saved as Raft's snapshot.
@@ -138,11 +140,12 @@ impl StateImage {
 }
 
 impl Applied {
-    fn at(mut image: StateImage) -> Self {
+    fn at(mut image: StateImage, settings: &LogSettings) -> Self {
         let sequences = CheckpointedSequences::load(&image.state, std::mem::take(&mut image.checkpointed_sequences));
         let origin = (image.state.lsn(), image.state.catalog().clone());
         let (history, terms) = (History::after(origin.0), BTreeMap::from([(origin.0, image.last.leader_id.term)]));
-        Self { history, at_checkpoint: image.clone(), now: image, checkpointed: None, origin, terms, sequences }
+        let keys = KeyHistory::after(origin.0, settings);
+        Self { history, keys, at_checkpoint: image.clone(), now: image, checkpointed: None, origin, terms, sequences }
     }
 
     pub fn position(&self) -> SeenEntry {
@@ -222,6 +225,7 @@ impl Applied {
         totals.growth_bytes += chunk_bytes;
         totals.unspillable_bytes += chunk_bytes;
         self.history.push(state.now(), decisions, totals);
+        self.keys.push(state.lsn(), state.last_written_keys());
         if !is_routine {
             self.history.last_change = state.lsn();
         }
@@ -254,11 +258,11 @@ impl Applier {
             host: host.clone(),
             wal,
             voters,
-            message_bytes: settings.message_bytes,
+            settings: settings.clone(),
             last_applied: watch::Sender::new(image.last),
             last_edit: watch::Sender::new(image.state.lsn()),
             saved: tokio::sync::Mutex::new(image.last),
-            applied: Mutex::new(Applied::at(image)),
+            applied: Mutex::new(Applied::at(image, settings)),
             unpacked: UnpackedEntries::default(),
         }))
     }
@@ -280,7 +284,7 @@ impl Applier {
         let (verdicts, committed, filter) = {
             let Applied { history, now: StateImage { state, .. }, .. } = &*self.applied();
             let filter = |reader| FeedFilter { reader, catalog: state.catalog().clone(), last_moves: history.last_moves.clone() };
-            (history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.message_bytes), state.lsn(), only_for.map(filter))
+            (history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.settings.message_bytes), state.lsn(), only_for.map(filter))
         };
         let Some(verdicts) = verdicts else { return Ok(None) };
         if verdicts.is_empty() {
@@ -339,7 +343,7 @@ impl RaftStateMachine<Types> for Applier {
         let mut responders = ids_only.into_iter().map(|(entry, responder)| (entry.log_id, responder)).peekable();
         while let Some(start) = responders.peek().map(|(next, _)| next.index) {
             let indexes = start..start + responders.len() as u64;
-            let entries = self.0.wal.read(indexes, self.0.message_bytes).await.map_err(io::Error::other)?;
+            let entries = self.0.wal.read(indexes, self.0.settings.message_bytes).await.map_err(io::Error::other)?;
             if entries.is_empty() {
                 return Err(io::Error::other(Error::corrupt(format!("entry {start} is committed but missing"))));
             }
@@ -370,7 +374,7 @@ impl RaftStateMachine<Types> for Applier {
             self.0.host.cores.foreground(move || IMAGE.decode(&sent)).await.map_err(io::Error::other)?;
         self.save(image.last, bytes).await?;
         let mut applied = self.applied();
-        *applied = Applied::at(image);
+        *applied = Applied::at(image, &self.0.settings);
         self.announce(&applied);
         Ok(())
     }

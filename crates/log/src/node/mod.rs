@@ -14,6 +14,7 @@ mod feed_filter;
 mod formats;
 mod handover;
 mod history;
+mod key_history;
 mod leader;
 mod new_chunks;
 mod origin;
@@ -33,6 +34,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use silt_core::catalog::{Member, MemberState};
+use silt_core::change::KeyHashes;
 use silt_core::{Error, Lsn, Result};
 use silt_host::rpc::Routes;
 use silt_host::{Host, watch};
@@ -55,7 +57,7 @@ use self::runtime::seeded;
 use self::stall::Stall;
 use self::wal::Wal;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{ClusterView, DownloadCatalog, FeedPage, Follow, Leader, SeenEntry, Watch, Witnessed};
+use crate::messages::{ClusterView, DownloadCatalog, FeedPage, FindWrittenKeys, Follow, Leader, SeenEntry, Watch, Witnessed};
 use crate::settings::POLL_WAIT;
 use crate::{LogClient, LogSettings, Report};
 
@@ -134,6 +136,7 @@ impl LogNode {
         routes.on(&node, |node, watch: Witnessed<Watch>| async move { node.witness(watch, Voting::watch).await });
         routes.on(&node, |node, follow: Witnessed<Follow>| async move { node.witness(follow, Voting::follow).await });
         routes.on(&node, |node, _: DownloadCatalog| async move { Ok(node.voting()?.download().await) });
+        routes.on(&node, |node, find: FindWrittenKeys| async move { node.voting()?.find_written_keys(find).await });
         peers::serve(&node, routes);
         leader::serve(&node, routes);
         witnesses::serve(&node, routes);
@@ -367,6 +370,17 @@ impl Voting {
         self.applier.page(after, only_for).await
     }
 
+    async fn find_written_keys(&self, FindWrittenKeys { table, keys, after, through }: FindWrittenKeys) -> Result<Option<KeyHashes>> {
+        let entries = {
+            let applied = self.applier.applied();
+            if applied.state().lsn() < through {
+                return Err(Error::retry(format!("this node has not reached {through}")));
+            }
+            applied.keys.between(after, through)
+        };
+        Ok(self.host.cores.foreground(move || key_history::search(&entries?, table, &keys)).await)
+    }
+
     /// After each checkpoint, saves the state machine as of that checkpoint, and drops the entries before it.
     async fn truncate(self: Arc<Self>) -> Result<()> {
         loop {
@@ -380,6 +394,7 @@ impl Voting {
                 let mut applied = self.applier.applied();
                 metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);
                 metrics::gauge!("silt_log_lsn").set(applied.state().lsn().0 as f64);
+                applied.keys.trim();
                 let unsaved = applied.state().catalog().checkpoint.as_ref().is_some_and(|it| it.lsn > saved);
                 (unsaved, applied.history.trim(saved, self.settings.retention_bytes, self.settings.budget_entries / 8))
             };

@@ -37,6 +37,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, LogTime, Rules};
+use silt_core::change::KeyHashes;
 use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 
 pub(crate) use self::commit::Staging;
@@ -201,6 +202,11 @@ impl StateMachine {
     /// The tables written after `since`, each with its last write.
     pub(crate) fn written_since(&self, since: Lsn) -> Vec<(TableId, Lsn)> {
         self.recent.last_writes().filter(|&(_, last)| last > since).collect()
+    }
+
+    /// The keys that the last entry wrote. `None` stands for every key of its table.
+    pub(crate) fn last_written_keys(&self) -> impl Iterator<Item = (TableId, Option<&KeyHashes>)> {
+        self.recent.written_at(self.lsn)
     }
 
     /// Passes over an entry that Raft made for itself.

@@ -28,6 +28,8 @@ use crate::ReadSet;
 
 /// What a batch costs the ring beyond its hashes.
 const BATCH_BYTES: usize = 96;
+/// A conflict on more keys than this does not name them, because all commits would wait while they were sorted.
+const MAX_LISTED_KEYS: usize = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RecentWrites {
@@ -35,6 +37,9 @@ pub(super) struct RecentWrites {
     size_bytes: usize,
     capacity_bytes: usize,
     tables: BTreeMap<TableId, Marks>,
+    /// No table has lost a later write since this was loaded. It only spares a look at every table.
+    #[serde(skip)]
+    last_loss: Option<Lsn>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,7 +54,7 @@ fn size_bytes(hashes: &KeyHashes) -> usize {
 
 impl RecentWrites {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { ring: Vector::new(), size_bytes: 0, capacity_bytes, tables: BTreeMap::new() }
+        Self { ring: Vector::new(), size_bytes: 0, capacity_bytes, tables: BTreeMap::new(), last_loss: None }
     }
 
     /// The most keys of one transaction that are worth keeping. More would push out those of every other transaction.
@@ -80,6 +85,7 @@ impl RecentWrites {
             && let Some((lsn, table, hashes)) = self.ring.pop_front()
         {
             self.size_bytes -= size_bytes(&hashes);
+            self.last_loss = self.last_loss.max(Some(lsn));
             if let Some(marks) = self.tables.get_mut(&table) {
                 marks.lost_through = marks.lost_through.max(lsn);
             }
@@ -88,6 +94,14 @@ impl RecentWrites {
 
     pub fn note_every_key(&mut self, lsn: Lsn, table: TableId) {
         self.tables.insert(table, Marks { last_write: lsn, lost_through: lsn });
+        self.last_loss = Some(lsn);
+    }
+
+    /// The writes of the latest entry, which is `lsn`. `None` stands for every key of its table.
+    pub fn written_at(&self, lsn: Lsn) -> impl Iterator<Item = (TableId, Option<&KeyHashes>)> {
+        let kept = self.after(Lsn(lsn.0 - 1)).map(|(_, table, hashes)| (*table, Some(hashes)));
+        let tables = (self.last_loss == Some(lsn)).then_some(&self.tables).into_iter().flatten();
+        kept.chain(tables.filter(move |(_, marks)| marks.lost_through == lsn).map(|(table, _)| (*table, None)))
     }
 
     pub fn drop_table(&mut self, table: TableId) {
@@ -136,6 +150,9 @@ impl RecentWrites {
                 let cost_bytes = if *written == table { size_bytes(hashes) } else { BATCH_BYTES };
                 search.listing_bytes = search.listing_bytes.checked_sub(cost_bytes)?;
                 conflicting_keys.extend(hashes.iter().take(if *written == table { usize::MAX } else { 0 }));
+                if conflicting_keys.len() > MAX_LISTED_KEYS {
+                    return None;
+                }
             }
         }
         conflicting_keys.sort_unstable();

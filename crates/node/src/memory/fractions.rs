@@ -87,6 +87,7 @@ impl MemoryLimit {
         let (log, usable_bytes) = (&mut settings.log, self.bytes() - BASELINE_BYTES);
         // A proposal is in memory several times over while it is received, written and replicated.
         log.intake_bytes = log.intake_bytes.min(usable_bytes / 8);
+        log.key_history_bytes = log.key_history_bytes.min(usable_bytes / 4);
         log.budget_entries = log.budget_entries.min(usable_bytes / KIB);
     }
 }

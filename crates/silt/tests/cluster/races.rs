@@ -8,6 +8,7 @@ use crate::writes::SMALL_BUFFERS;
 
 /// The log's state machine remembers the keys of only a few writes.
 const FORGETFUL: &str = "--set=log.bootstrap.recent_bytes=1024";
+const NO_KEY_HISTORY: &str = "--set=log.key_history=0s";
 
 /// Far too short to do a large statement again under one, unless it is renewed.
 const SHORT_HOLDS: &str = "--set=log.lock_lease=200ms";
@@ -181,7 +182,19 @@ async fn staged_statements_finish_though_the_ledger_forgets_who_wrote_what() {
 
 #[tokio::test]
 async fn a_transaction_that_outlasts_the_ledgers_memory_fails_only_if_its_rows_changed() {
-    let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL]].concat()).await;
+    let cluster = outlast_the_ledger(&[FORGETFUL, NO_KEY_HISTORY]).await;
+    assert_eq!(cluster.metric("query-1", "silt_txn_log_searches_total").await, 2.0);
+}
+
+#[tokio::test]
+async fn the_history_of_keys_spares_such_a_transaction_a_search_of_the_log() {
+    let cluster = outlast_the_ledger(&[FORGETFUL, "--set=log.key_history=10m"]).await;
+    assert_eq!(cluster.metric("query-1", "silt_txn_key_history_hits_total").await, 2.0);
+    assert_eq!(cluster.metric("query-1", "silt_txn_log_searches_total").await, 0.0);
+}
+
+async fn outlast_the_ledger(settings: &[&str]) -> Cluster {
+    let (cluster, client) = start(&[&SMALL_BUFFERS[..], settings].concat()).await;
     let other = cluster.client(1).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT)").await;
     rows(&client, "INSERT INTO t SELECT i, 0 FROM generate_series(1, 3000) AS g(i)").await;
@@ -195,13 +208,13 @@ async fn a_transaction_that_outlasts_the_ledgers_memory_fails_only_if_its_rows_c
         assert_eq!(outcome.as_ref().err().map(|error| error.code().unwrap().code()), error);
     }
     assert_eq!(rows(&client, "SELECT sum(n) FROM t").await, [(1999 + 2 * 100).to_string()]);
-    assert_eq!(cluster.metric("query-1", "silt_txn_log_searches_total").await, 2.0);
+    cluster
 }
 
 /// The other writers are staged, and faster, and the log forgets each of their commits at once.
 #[tokio::test]
 async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
-    let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL, SHORT_HOLDS]].concat()).await;
+    let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL, NO_KEY_HISTORY, SHORT_HOLDS]].concat()).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, pad TEXT)").await;
     rows(&client, "INSERT INTO t SELECT i, 0 FROM generate_series(1, 40000) AS g(i)").await;
     let large_is_done = std::cell::Cell::new(false);

@@ -166,7 +166,7 @@ impl OptimisticCommit {
                 if was_altered && workspace.is_lone() {
                     follow_names(&mut read_sets, workspace.writes(), &log.snapshot().await?.catalog);
                 }
-                let lock = self.lock.insert(Box::pin(log.lock(read_sets, scope, duration)).await?);
+                let lock = self.lock.insert(Box::pin(log.lock(read_sets.clone(), scope, duration)).await?);
                 checked = lock.checked;
                 conflicts = std::mem::take(&mut lock.conflicts);
             }
@@ -187,6 +187,13 @@ impl OptimisticCommit {
                         true => Ok(CommitEnding::StartOver),
                         false => Err(Error::retry(format!("{message}; nothing was written"))),
                     };
+                }
+            }
+            for conflict in conflicts.iter_mut().filter(|conflict| conflict.conflicting_keys.is_none() && !was_altered) {
+                let steps = Vec::from_iter(covered_steps.iter().filter(|it| it.1 == conflict.read_set).map(|it| it.0));
+                if !steps.is_empty() {
+                    let read_set = &read_sets[conflict.read_set];
+                    Box::pin(repair::name_keys(workspace, conflict, read_set, &steps, checked)).await?;
                 }
             }
             match workspace.move_to(log.snapshot().await?).await {

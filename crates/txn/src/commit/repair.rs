@@ -3,7 +3,7 @@
 use silt_core::catalog::{Catalog, Table};
 use silt_core::change::BatchBuilder;
 use silt_core::{Error, KeyHash, Lsn, Result, TableId, TabletId};
-use silt_log::{Conflict, ReadSetKind};
+use silt_log::{Conflict, ReadSet, ReadSetKind};
 
 use crate::checks;
 use crate::generated_keys::check_absent;
@@ -20,6 +20,27 @@ impl Conflicting {
     pub fn of(conflict: &Conflict) -> Self {
         Self(conflict.conflicting_keys.as_ref().map(|hashes| KeySelection::Only(hashes.iter().collect())))
     }
+}
+
+/// Asks the leader for the keys of a conflict that the state machine could not name. `steps` are those that its read set covers.
+pub(super) async fn name_keys(
+    workspace: &Workspace,
+    conflict: &mut Conflict,
+    read_set: &ReadSet,
+    steps: &[usize],
+    checked: Lsn,
+) -> Result<()> {
+    let mut keys = Vec::new();
+    for &step in steps {
+        if let WriteStep::Write(write) = &workspace.writes().steps()[step] {
+            keys.push(write.live_hashes());
+        }
+    }
+    let log = workspace.resources().engine.log();
+    let keys: Box<dyn Iterator<Item = KeyHash> + Send> = Box::new(keys.into_iter().flatten());
+    conflict.conflicting_keys = log.keys_written_lately(conflict.table, keys, read_set.since, checked).await?;
+    metrics::counter!("silt_txn_key_history_hits_total").increment(conflict.conflicting_keys.is_some().into());
+    Ok(())
 }
 
 /// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
