@@ -148,6 +148,7 @@ impl ProposalBuilder {
             &Op::CheckLogin { login, role } => Op::CheckLogin { login, role },
             Op::CheckClaim(claim) => Op::CheckClaim(*claim),
             Op::SetOffsets(task, offsets) => Op::SetOffsets(*task, offsets.clone()),
+            Op::AssumeCatalog(lsn) => Op::AssumeCatalog(*lsn),
             Op::Expect(premises) => Op::Expect(premises.clone()),
             Op::ActAs { role, needs } => Op::ActAs { role: *role, needs: needs.clone() },
             &Op::UsedValues { table, sequence, count } => Op::UsedValues { table, sequence, count },

@@ -98,6 +98,9 @@ pub enum Op<B = Batch> {
     CheckClaim(TaskClaim),
     /// Sets numbers that a source's task keeps under names of its own, such as its offsets in Kafka. Zero removes one.
     SetOffsets(ClusterTaskId, Vec<(String, u64)>),
+    /// Refuses the transaction if there has been any DDL after this LSN. Its writer took no snapshot, and used the catalog of
+    /// that LSN. It comes before all else.
+    AssumeCatalog(Lsn),
 }
 
 impl From<Ddl> for Op {
@@ -173,7 +176,7 @@ pub enum Outcome {
     /// This table was altered or dropped. Nothing was written and the stagings are gone, so the caller must start again
     /// from a new snapshot.
     SchemaChanged(TableId),
-    /// A [`Premise`] no longer holds. Nothing was written, and the stagings are gone.
+    /// A [`Premise`] or an [`Op::AssumeCatalog`] no longer holds. Nothing was written, and the stagings are gone.
     CatalogChanged,
 }
 

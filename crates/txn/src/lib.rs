@@ -51,6 +51,7 @@ pub use self::sequences::CurrentValues;
 use self::sequences::NodeSequences;
 pub use self::table_writer::WriteMode;
 pub use self::transaction::Transaction;
+pub use self::workspace::needs_snapshot;
 pub use self::write_set::Savepoint;
 
 silt_core::settings! {

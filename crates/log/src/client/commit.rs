@@ -27,12 +27,15 @@ use crate::{CommitDelay, CommitRequest, Op, Outcome};
 const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
 /// The next group is sent without waiting for the one in flight, once that has taken this long.
 const OVERLAP_AFTER: Duration = Duration::from_millis(4);
+const BUSY_WITHIN: Duration = Duration::from_millis(20);
 const MAX_IN_FLIGHT: usize = 4;
 const MAX_GROUP_SIZE: usize = 1024;
 
 pub(super) struct GroupCommitter {
     queue: mpsc::Sender<(Waiting, CommitDelay)>,
     blocked_until: Mutex<BTreeMap<TableId, Instant>>,
+    /// When the log last decided one of its transactions.
+    last_decision: Mutex<Option<Instant>>,
 }
 
 struct Waiting {
@@ -47,6 +50,11 @@ enum GroupResult {
 }
 
 impl LogClient {
+    /// Whether this node is committing all the time, so that it must be in touch with the log.
+    pub fn is_busy(&self) -> bool {
+        self.0.group_committer.last_decision.lock().is_some_and(|at| at.elapsed() < BUSY_WITHIN)
+    }
+
     /// Commits a transaction. Writes that are too large for one entry are staged first.
     pub async fn commit(&self, mut transaction: CommitRequest) -> Result<Outcome> {
         let proposal_bytes = self.link().settings.proposal_bytes;
@@ -60,7 +68,10 @@ impl LogClient {
         let _stager = if size_bytes > proposal_bytes { Some(self.stage_writes(&mut transaction).await?) } else { None };
         if size_bytes + ddl_bytes <= proposal_bytes / 4 && self.0.group_committer.may_group(&transaction) {
             match waiting_for(describe, self.0.group_committer.join(transaction)).await {
-                GroupResult::Decided(outcome) => return outcome,
+                GroupResult::Decided(outcome) => {
+                    *self.0.group_committer.last_decision.lock() = outcome.is_ok().then(Instant::now);
+                    return outcome;
+                }
                 GroupResult::Blocked(returned, tables) => {
                     self.0.group_committer.note_blocked(&tables);
                     transaction = returned;
@@ -105,7 +116,7 @@ impl GroupCommitter {
                 }
             }
         };
-        (Self { queue, blocked_until: Mutex::default() }, committing)
+        (Self { queue, blocked_until: Mutex::default(), last_decision: Mutex::default() }, committing)
     }
 
     fn may_group(&self, transaction: &CommitRequest) -> bool {
@@ -115,6 +126,7 @@ impl GroupCommitter {
             Op::Write(batch) => blocked_until.contains_key(&batch.table),
             Op::Staged { .. } => true,
             Op::CheckLogin { .. } | Op::CheckClaim(_) | Op::SetOffsets(..) | Op::Expect(_) => false,
+            Op::AssumeCatalog(_) => false,
             Op::Ddl(_) | Op::Rekey(_) | Op::ActAs { .. } | Op::UsedValues { .. } | Op::Load(_) => false,
         };
         transaction.lock.is_none() && !transaction.ops.iter().any(may_wait)

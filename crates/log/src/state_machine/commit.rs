@@ -197,8 +197,11 @@ impl StateMachine {
                     }
                 }
                 &Op::CheckLogin { login, role } => self.catalog.access.check_login(login, role)?,
-                Op::CheckClaim(_) => {}
                 Op::SetOffsets(task, offsets) => self.check_room_for_offsets(*task, offsets)?,
+                Op::AssumeCatalog(lsn) if self.last_ddl.may_be_after(*lsn) => {
+                    return Err(Refusal::Outcome(Outcome::CatalogChanged));
+                }
+                Op::CheckClaim(_) | Op::AssumeCatalog(_) => {}
                 Op::Ddl(ddl) => {
                     if let Ddl::Adopt(adoption) = &**ddl {
                         adoption.check_kept(&self.catalog)?;

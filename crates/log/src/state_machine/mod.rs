@@ -6,6 +6,7 @@
 //!
 //! - [`commit`] validates transactions and keeps their stagings.
 //! - [`recent`] remembers which keys were written lately, to validate read sets against.
+//! - [`last_ddl`] validates the transactions that took no snapshot.
 //! - [`maintenance`] checks the commands for jobs, splits, checkpoints and members.
 //! - [`history`] checks the commands for snapshots and departed tables.
 //! - [`load`] checks the steps of a load.
@@ -19,6 +20,7 @@ mod checks;
 mod cluster_tasks;
 mod commit;
 mod history;
+mod last_ddl;
 mod load;
 mod maintenance;
 #[cfg(test)]
@@ -41,6 +43,7 @@ use silt_core::change::KeyHashes;
 use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 
 pub(crate) use self::commit::Staging;
+use self::last_ddl::LastDdl;
 pub use self::load::check_unchanged;
 use self::recent::RecentWrites;
 use self::replies::Replies;
@@ -83,6 +86,8 @@ pub struct StateMachine {
     /// When the latest checkpoint began.
     #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
     checkpoint_began: Option<LogTime>,
+    #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
+    last_ddl: LastDdl,
 }
 
 silt_core::settings! {
@@ -133,6 +138,7 @@ impl StateMachine {
             ddl: DdlAccount::default(),
             delta_uses: BTreeMap::new(),
             checkpoint_began: None,
+            last_ddl: LastDdl::default(),
         }
     }
 
@@ -221,11 +227,13 @@ impl StateMachine {
         if let Some(reply) = self.replies.recall(&header) {
             return (reply, decisions);
         }
+        self.last_ddl.start_if_asked(self.lsn, header.command.commits());
         let reply = match header.command {
             Command::Commit(commits) => Reply::Commit(self.decide_commits(&commits, &mut decisions)),
             Command::Stage(piece) => Reply::Stage(self.decide_piece(piece, &mut decisions)),
             Command::Maintain(command) => Reply::Maintain(self.decide_maintenance(command, &mut decisions)),
         };
+        self.last_ddl.note(self.lsn, &decisions);
         self.replies.remember(header.id, self.lsn, &reply);
         (reply, decisions)
     }

@@ -20,7 +20,7 @@ use silt_log::{CommitDelay, SourcePosition};
 use silt_query::{Query, QueryScope, QuerySettings, Sql};
 use silt_scan::reader::DeferredPin;
 use silt_sql::Parameter;
-use silt_txn::{Savepoint, Transaction, Upcoming};
+use silt_txn::{Savepoint, Transaction, Upcoming, needs_snapshot};
 use tokio::time::Instant;
 
 use super::Session;
@@ -57,6 +57,8 @@ pub(super) struct TransactionBlock {
     /// Whether DML, DDL, a `COPY … FROM` or a command other than `LOCK` has run, even if it changed nothing or was rolled back.
     pub has_run_write: bool,
     pub writes: Option<Transaction>,
+    /// Whether it is [tentative](super::tentative), and has come to the message that has only its `COMMIT`.
+    pub may_commit_tentatively: bool,
     /// The later runs of the statement that is about to write.
     pub upcoming: Option<Upcoming>,
     /// The command tags of those that it has carried out with itself, until they are sent.
@@ -179,6 +181,20 @@ impl Session {
             return Err(Error::invalid(SqlState::FAILED_TRANSACTION, message));
         }
         Ok(())
+    }
+
+    /// Fails unless a rollback would undo all that the statement does, and readies a write to do without a snapshot.
+    pub(super) async fn prepare_tentatively(&mut self, statement: &Statement) -> Result<()> {
+        match statement {
+            Statement::CopyIn(_) | Statement::Write(_) if self.block.writes.is_none() => {
+                let writes = self.take_writes()?;
+                let is_assumed = self.block.writes.insert(writes).workspace().assume_catalog().await;
+                if is_assumed { Ok(()) } else { Err(needs_snapshot()) }
+            }
+            Statement::CopyIn(_) | Statement::Write(_) | Statement::Begin(_) | Statement::Set { .. } => Ok(()),
+            Statement::Commit if self.block.may_commit_tentatively => Ok(()),
+            _ => Err(needs_snapshot()),
+        }
     }
 
     pub(super) fn refuse_in_block(&self, what: &str) -> Result<()> {

@@ -8,7 +8,7 @@
 //!
 //! | layer | modules |
 //! |---|---|
-//! | the two protocols | [`simple`], [`extended`] |
+//! | the two protocols | [`tentative`], [`simple`], [`extended`] |
 //! | running a statement of any kind | [`perform`] |
 //! | the kinds of statement | [`copy`], [`read`], [`write`](mod@write), [`savepoints`], [`temporary`] |
 //! | what is kept between statements | [`role`], [`resend`], [`block`], [`as_of`], [`portal`], [`prepared`], [`upcoming`] |
@@ -37,6 +37,7 @@ mod simple;
 mod startup;
 mod statement;
 mod temporary;
+mod tentative;
 mod upcoming;
 mod variables;
 mod words;
@@ -112,6 +113,8 @@ struct Session {
     /// Whether the client is likely to be waiting for what is buffered, even if it has sent more.
     has_rows_to_send: bool,
     last_began_writing: Instant,
+    /// How many more transactions are not to be run [tentatively](tentative).
+    tries_to_skip: u8,
     current_values: CurrentValues,
     chosen_checkpoint: Option<ChosenCheckpoint>,
 }
@@ -177,6 +180,7 @@ impl Session {
             is_idle: true,
             has_rows_to_send: false,
             last_began_writing: Instant::now(),
+            tries_to_skip: 0,
             current_values: CurrentValues::default(),
             chosen_checkpoint: None,
         }
@@ -210,9 +214,9 @@ impl Session {
                 _ => false,
             };
             self.check_login()?;
-            self.is_idle = false;
+            let was_idle = std::mem::take(&mut self.is_idle);
             self.is_skipping = false;
-            let answered = stalls.run(self.variables.query.connection, pin!(self.answer(request))).await;
+            let answered = stalls.run(self.variables.query.connection, pin!(self.answer(request, was_idle))).await;
             let has_committed = std::mem::take(&mut self.has_committed);
             if let Err(error) = answered {
                 if has_committed {
@@ -243,8 +247,9 @@ impl Session {
         }
     }
 
-    async fn answer(&mut self, request: ClientMessage) -> Result<()> {
+    async fn answer(&mut self, request: ClientMessage, was_idle: bool) -> Result<()> {
         match request {
+            ClientMessage::Query(sql) if was_idle && self.client.has_sent_more() => self.first_query(&sql).await,
             ClientMessage::Query(sql) => self.simple_query(&sql).await,
             ClientMessage::Parse { name, sql, type_oids } => self.parse(name, &sql, type_oids).await,
             // As in `perform`, large futures are boxed so that other requests need not move them.

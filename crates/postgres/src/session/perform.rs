@@ -37,6 +37,9 @@ impl Session {
         expected: ExpectedResult<'_>,
     ) -> Result<StatementOutcome> {
         self.refuse_if_failed(statement)?;
+        if self.client.is_tentative() {
+            self.prepare_tentatively(statement).await?;
+        }
         let is_alone = position.is_first && position.is_last && self.block.state == BlockState::Implicit;
         let tag = match statement {
             Statement::Empty => "",

@@ -9,6 +9,7 @@ mod encryption;
 mod intake;
 mod reply;
 mod request;
+mod rewind;
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::stall::{note_progress, waiting_for};
-use silt_txn::Arrival;
+use silt_txn::{Arrival, needs_snapshot};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -28,6 +29,7 @@ use self::encryption::Socket;
 use self::intake::InputCounts;
 pub(crate) use self::reply::{CHANGED_RESULT, ReplyBuffer, Severity};
 pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, SaslStart, violation};
+use self::rewind::Bookmark;
 use crate::PostgresSettings;
 
 /// How much is read or sent at a time.
@@ -50,6 +52,7 @@ pub(crate) struct Client {
     is_on_loopback: bool,
     input: BytesMut,
     intake: InputCounts,
+    bookmark: Option<Bookmark>,
     /// What has yet to arrive of a large `CopyData`, which is passed on in pieces.
     copy_bytes_left: usize,
     /// What has yet to be skipped of a long message for which there was no room.
@@ -88,6 +91,7 @@ impl Client {
             is_on_loopback,
             intake: InputCounts::after(&input),
             input,
+            bookmark: None,
             copy_bytes_left: 0,
             refused_bytes_left: 0,
             replies: ReplyBuffer::default(),
@@ -280,6 +284,9 @@ impl Client {
     }
 
     pub async fn flush(&mut self) -> Result<()> {
+        if self.is_tentative() {
+            return Err(needs_snapshot());
+        }
         while !self.replies.unsent().is_empty() {
             // TLS keeps what the kernel has no room for, until it is flushed.
             let write = async {

@@ -41,6 +41,10 @@ impl ReplyBuffer {
         }
     }
 
+    pub(super) fn truncate_unsent(&mut self, bytes: usize) {
+        self.bytes.truncate(self.sent_bytes + bytes);
+    }
+
     /// The buffer would otherwise grow by doubling.
     pub(super) fn reserve(&mut self, bytes: usize) {
         self.bytes.reserve_exact(bytes);

@@ -10,6 +10,7 @@ mod upkeep;
 mod warming;
 mod wire;
 
+mod assumed_catalogs;
 mod auto_rollups;
 mod backups;
 mod benchmark;

@@ -100,6 +100,9 @@ impl SqlWriter {
     ) -> Result<Done> {
         let workspace = transaction.workspace();
         let (statement, _permit) = self.parse(workspace, sql, parameters).await?;
+        if !may_be_blind(&statement) {
+            workspace.refuse_if_assumed()?;
+        }
         let bindings = match may_share_snapshot(&statement) {
             true => workspace.begin_pipelined_statement(parameters, settings),
             false => workspace.begin_statement(parameters, settings),
@@ -141,12 +144,15 @@ impl SqlWriter {
         }
         let (statement, _permit) = self.parse(transaction.workspace(), sql, parameters).await?;
         let (mut workspace, mut commit) = transaction.begin_commit();
+        if may_be_blind(&statement) {
+            workspace.assume_catalog().await;
+        }
         loop {
             let bindings = workspace.begin_statement(parameters, settings);
             workspace.fresh_catalog().await?;
             let mut done = match perform(&mut workspace, &statement, &bindings).await {
-                // Someone's DDL has replaced the sequence since this round's snapshot.
-                Err(error) if error == sequence_gone() => {
+                // Someone's DDL has replaced the sequence since this round's snapshot, or the round had no snapshot.
+                Err(error) if error == sequence_gone() || workspace.assumed().is_some() => {
                     workspace.start_over();
                     continue;
                 }
@@ -303,6 +309,11 @@ fn may_share_snapshot(statement: &Statement) -> bool {
         Statement::Insert(insert) => insert.source.as_ref().is_none_or(|it| matches!(*it.body, SetExpr::Values(_))),
         other => matches!(other, Statement::Update(_) | Statement::Delete(_)),
     }
+}
+
+/// Whether it is worth trying with no snapshot. Its table may still make it read.
+fn may_be_blind(statement: &Statement) -> bool {
+    matches!(statement, Statement::Insert(insert) if insert.returning.is_none()) && may_share_snapshot(statement)
 }
 
 fn perform<'a>(

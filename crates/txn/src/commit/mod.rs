@@ -90,6 +90,10 @@ impl OptimisticCommit {
         if let Some(schema) = temporary::schema_used(workspace.writes()) {
             Box::pin(temporary::apply_commit_actions(workspace, &schema)).await?;
         }
+        // Only the log can confirm a catalog that was assumed.
+        if workspace.assumed().is_some() && (workspace.writes().is_empty() || workspace.writes().has_ddl()) {
+            return Ok(CommitEnding::StartOver);
+        }
         let mut reloaded = 0;
         if workspace.writes().has_ddl() {
             let catalog = workspace.catalog().await?;
@@ -137,6 +141,10 @@ impl OptimisticCommit {
             }
             let is_done = matches!(outcome, Some(Outcome::Committed(_) | Outcome::Resent));
             self.in_flight.store(is_done, Ordering::Release);
+            if workspace.assumed().is_some() && !is_done {
+                metrics::counter!("silt_txn_outdated_catalogs_total").increment(1);
+                return Ok(CommitEnding::StartOver);
+            }
             if is_done
                 && workspace.writes().steps().iter().any(|step| matches!(step, WriteStep::Ddl(Ddl::Access(_), _)))
             {
@@ -285,7 +293,7 @@ async fn ops(
     memory: &Reservation,
 ) -> Result<Vec<Op>> {
     let resources = workspace.resources().clone();
-    let mut ops = Vec::from_iter(workspace.act_as());
+    let mut ops = Vec::from_iter(workspace.assumed().map(Op::AssumeCatalog).into_iter().chain(workspace.act_as()));
     let writes = workspace.writes_mut();
     let total_bytes = growth.bytes + writes.table_writes_mut().map(|write| write.size_bytes()).sum::<u64>();
     let unspillable_bytes =

@@ -3,6 +3,7 @@
 //! It joins a [`WriteSet`] to a [`CatalogView`], and keeps them in step: whenever the view moves to a new snapshot, the
 //! write set is rebased on that snapshot first.
 
+mod assumed;
 mod keys;
 mod privileges;
 mod scopes;
@@ -21,6 +22,7 @@ use silt_query::QuerySettings;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::Parameter;
 
+pub use self::assumed::needs_snapshot;
 use crate::catalog_view::CatalogView;
 use crate::displaced::displaced_by;
 use crate::overlay::Overlay;
@@ -54,6 +56,8 @@ pub struct Workspace {
     writes: WriteSet,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
+    /// The LSN of that view, if it is only [`assumed`] to be current.
+    assumed: Option<Lsn>,
     /// Those of the next statement, if its protocol has told.
     pub(crate) arrival: Option<Arrival>,
     pub(crate) upcoming: Option<Upcoming>,
@@ -105,6 +109,7 @@ impl Workspace {
             settings: None,
             new_temporary_schema: None,
             view: None,
+            assumed: None,
             arrival: None,
             upcoming: None,
             pipeline: Pipeline::default(),
@@ -158,6 +163,7 @@ impl Workspace {
 
     /// Borrows at least one value for a column that has a sequence, and at most `wanted`.
     pub async fn borrow_values(&mut self, table: &Table, column: &Column, wanted: u64) -> Result<BorrowedValues> {
+        self.refuse_if_assumed()?;
         if column.sequence().is_some_and(|sequence| sequence.lender.is_some()) {
             let own = self.catalog().await?;
             let committed = self.view.as_ref().expect("a refresh leaves a view").snapshot().catalog.clone();
@@ -247,6 +253,7 @@ impl Workspace {
         self.writes.renew_buffer(&self.resources);
         self.private_sequences = PrivateSequences::default();
         self.tables_read.clear();
+        self.assumed = None;
     }
 
     /// The statement's queries run as the transaction's role, whichever role `settings` names.
@@ -323,7 +330,7 @@ impl Workspace {
     }
 
     fn is_fresh(&self) -> bool {
-        self.view.as_ref().is_some_and(CatalogView::is_fresh)
+        self.view.as_ref().is_some_and(|view| view.is_fresh() || self.assumed.is_some())
     }
 
     /// The catalog as of the latest snapshot that the transaction took. A statement must begin with [`Self::fresh_catalog`].
@@ -357,12 +364,14 @@ impl Workspace {
 
     /// The snapshot whose rows the present statement reads.
     pub async fn snapshot(&mut self) -> Result<ReadSnapshot> {
+        self.refuse_if_assumed()?;
         self.fresh_catalog().await?;
         let view = self.view.as_ref().expect("a refresh leaves a view");
         Ok(self.repeated.clone().unwrap_or_else(|| self.resources.engine.reader().pin(view.snapshot().clone())))
     }
 
     pub async fn refresh(&mut self) -> Result<Arc<Catalog>> {
+        self.refuse_if_assumed()?;
         let snapshot = self.resources.engine.log().snapshot_for_write().await?;
         self.move_to(snapshot).await
     }
