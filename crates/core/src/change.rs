@@ -46,11 +46,11 @@ pub fn key_too_long() -> Error {
     Error::invalid(SqlState::LIMIT_EXCEEDED, message)
 }
 
-const UPSERT: u8 = 0;
-const DELETE: u8 = 1;
-const MERGE: u8 = 2;
-const HINTED_MERGE: u8 = 3;
-const VERSIONED: u8 = 0x80;
+pub(crate) const UPSERT: u8 = 0;
+pub(crate) const DELETE: u8 = 1;
+pub(crate) const MERGE: u8 = 2;
+pub(crate) const HINTED_MERGE: u8 = 3;
+pub(crate) const VERSIONED: u8 = 0x80;
 
 impl<'a> Change<'a> {
     fn encode(&self, out: &mut Vec<u8>) {

@@ -6,6 +6,7 @@
 pub mod access;
 pub mod catalog;
 pub mod change;
+pub mod change_columns;
 pub mod column_type;
 mod constraint;
 pub mod envelope;

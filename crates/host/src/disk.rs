@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use nix::sys::statvfs::fstatvfs;
 
 const HEADROOM_BYTES: u64 = 1 << 30;
+const REPLACED_PIECE_BYTES: usize = 1 << 20;
 /// Less than this is not worth [a request of its own](DiskFile::write_back_later) to the disk.
 pub const WRITE_BACK_BYTES: u64 = 256 << 10;
 
@@ -100,8 +101,11 @@ pub trait Disk: Send + Sync {
     fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
         let draft = format!("{name}.draft");
         let file = self.create(&draft)?;
-        file.write_at(0, contents)?;
-        file.sync()?;
+        // A log node's snapshot has tens of megabytes, and its commits must not wait behind them all.
+        for offset in (0..contents.len().max(1)).step_by(REPLACED_PIECE_BYTES) {
+            file.write_at(offset as u64, &contents[offset..contents.len().min(offset + REPLACED_PIECE_BYTES)])?;
+            file.sync()?;
+        }
         self.rename(&draft, name)?;
         self.sync_names()
     }

@@ -11,10 +11,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use silt_core::{Error, Result};
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::{MAGICNUMBER, get_frame_content_size};
+use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::{ZSTD_e_continue, ZSTD_e_end, ZSTD_e_flush};
+use zstd::zstd_safe::{InBuffer, MAGICNUMBER, OutBuffer, compress_bound, get_frame_content_size};
 
 /// The fastest level that codes literals by their frequency.
 const LEVEL: i32 = 1;
+/// A shorter block would not repay the time to make its codes.
+const MIN_BLOCK_BYTES: usize = 2048;
 /// Neither format can shrink anything more than this, so damaged input cannot ask for unbounded memory.
 const MAX_ZSTD_RATIO: usize = 32 << 10;
 const MAX_LZ4_RATIO: usize = 256;
@@ -38,6 +41,33 @@ impl Compression {
             Self::Zstd => COMPRESSOR.with_borrow_mut(|it| it.compress(plain)).expect("memory cannot fail").into(),
         }
     }
+}
+
+/// Appends one Zstandard frame with all these parts. Each that is long enough gets entropy codes of its own.
+pub(crate) fn compress_blocks(parts: &[Vec<u8>], out: &mut Vec<u8>) {
+    out.reserve(parts.iter().map(|part| compress_bound(part.len())).sum());
+    let start = out.len();
+    let mut out = OutBuffer::around_pos(out, start);
+    COMPRESSOR.with_borrow_mut(|compressor| {
+        let context = compressor.context_mut();
+        let size_bytes = parts.iter().map(|part| part.len() as u64).sum();
+        context.set_pledged_src_size(Some(size_bytes)).expect("the last frame has ended");
+        let mut block_bytes = 0;
+        for (index, part) in parts.iter().enumerate() {
+            block_bytes += part.len();
+            let ending = match parts.get(index + 1) {
+                None => ZSTD_e_end,
+                Some(_) if block_bytes < MIN_BLOCK_BYTES => ZSTD_e_continue,
+                Some(_) => {
+                    block_bytes = 0;
+                    ZSTD_e_flush
+                }
+            };
+            let mut input = InBuffer::around(part);
+            let unwritten_bytes = context.compress_stream2(&mut out, &mut input, ending).expect("memory cannot fail");
+            assert!(input.pos() == part.len() && (ending != ZSTD_e_end || unwritten_bytes == 0), "there was room");
+        }
+    });
 }
 
 /// Encodes and compresses a value that is sent, and never stored.

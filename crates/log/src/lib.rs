@@ -12,6 +12,7 @@
 //! for what consumers of the log see, and then [`LogClient`] and [`LogNode`].
 
 mod access;
+mod body;
 mod bounds;
 mod client;
 mod commit_delay;

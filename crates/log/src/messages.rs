@@ -132,7 +132,10 @@ pub(crate) struct FeedPage {
 pub(crate) enum FeedEntries {
     Whole(Vec<Decided>),
     /// `omitted_bytes` is the size of the changes that were left out.
-    Filtered { records: PackedRecords, omitted_bytes: u64 },
+    Filtered {
+        records: PackedRecords,
+        omitted_bytes: u64,
+    },
 }
 
 impl FeedEntries {

@@ -17,10 +17,10 @@ use silt_core::change::{Batch, Footprint, KeyHashes};
 use silt_core::envelope::{Format, Payload};
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
 
-use crate::compression::{Compression, decompress};
+use crate::compression::Compression;
 use crate::{
     Accepted, CommitRequest, DeltaReport, Growth, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId,
-    Step,
+    Step, body,
 };
 
 /// A header has a version of its own, because log nodes copy it untouched into entries of whatever version they write.
@@ -124,11 +124,11 @@ pub(crate) enum Decision {
 
 /// Gathers the changes of the batches that go into one proposal.
 #[derive(Default)]
-pub(crate) struct ProposalBuilder(Vec<Bytes>);
+pub(crate) struct ProposalBuilder(Vec<Batch>);
 
 impl ProposalBuilder {
     pub fn batch_header(&mut self, batch: &Batch) -> BatchHeader {
-        self.0.push(batch.changes.clone());
+        self.0.push(batch.clone());
         let changes_bytes = batch.changes.len() as u32;
         let extra_key_bytes = Footprint::of(batch).extra_key_bytes;
         BatchHeader {
@@ -165,15 +165,15 @@ impl ProposalBuilder {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.0.iter().map(|changes| changes.len() as u64).sum()
+        self.0.iter().map(|batch| batch.changes.len() as u64).sum()
     }
 
     pub fn body(self, compression: Compression) -> Bytes {
-        match &self.0[..] {
-            [] => Bytes::new(),
-            [only] => compression.compress(only),
-            many => compression.compress(&many.concat()),
-        }
+        body::by_row(&self.0, compression)
+    }
+
+    pub fn body_by_column(&self, catalog: &Catalog) -> Option<Bytes> {
+        body::by_column(&self.0, catalog)
     }
 }
 
@@ -217,8 +217,8 @@ impl Proposal {
     }
 
     fn batches(&self, command: &Command) -> Result<Vec<Batch>> {
-        let size_bytes: usize = command.batch_headers().map(|batch_header| batch_header.changes_bytes as usize).sum();
-        let mut changes = decompress(&self.body, size_bytes).map_err(|error| error.context("a proposal's body"))?;
+        let sizes_bytes = Vec::from_iter(command.batch_headers().map(|header| header.changes_bytes as usize));
+        let mut changes = body::unpack(&self.body, &sizes_bytes).map_err(|error| error.context("a proposal's body"))?;
         let batch = |batch_header: &BatchHeader| Batch {
             table: batch_header.table,
             schema: batch_header.schema,

@@ -127,7 +127,9 @@ impl LogFeed for Tapped {
             Feed::Records { through: end, .. } if page.omitted_bytes > 0 => {
                 let mut heard = after;
                 while heard < end {
-                    let Feed::Records { through, .. } = self.follow(heard).await? else { return Ok(Feed::Truncated.into()) };
+                    let Feed::Records { through, .. } = self.follow(heard).await? else {
+                        return Ok(Feed::Truncated.into());
+                    };
                     heard = through;
                 }
             }

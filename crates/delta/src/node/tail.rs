@@ -144,7 +144,9 @@ pub async fn rebuild_some(
         let (old_through, new_through) = *copied;
         node.read_progress.advance_second(if old_through < began_at { old_through } else { new_through });
     };
-    let copy_old = copy_log(node, log, FeedScope::Whole, checkpoint_lsn, began_at, keep_old, |lsn| note_read(&|copied| copied.0 = lsn));
+    let copy_old = copy_log(node, log, FeedScope::Whole, checkpoint_lsn, began_at, keep_old, |lsn| {
+        note_read(&|copied| copied.0 = lsn)
+    });
     let copy_new = copy_relayed(node, pages, keep_new, |lsn| note_read(&|copied| copied.1 = lsn));
     tokio::select! {
         biased;

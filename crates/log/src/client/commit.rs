@@ -97,7 +97,11 @@ impl GroupCommitter {
                     while in_flight.try_join_next().is_some() {}
                     // Every entry costs each log node some calls and a sync. Where no delay limits their number, a group
                     // waits for the one in flight, unless that is slow.
-                    if [&first].into_iter().chain(round.as_slice()).any(|it| it.transaction.commit_delay == CommitDelay::Off) {
+                    if [&first]
+                        .into_iter()
+                        .chain(round.as_slice())
+                        .any(|it| it.transaction.commit_delay == CommitDelay::Off)
+                    {
                         timeout(OVERLAP_AFTER, in_flight.join_next()).await.ok();
                     }
                     while in_flight.len() >= MAX_IN_FLIGHT {

@@ -283,8 +283,16 @@ impl Applier {
     pub async fn page(&self, after: Lsn, only_for: Option<NodeName>) -> Result<Option<FeedPage>> {
         let (verdicts, committed, filter) = {
             let Applied { history, now: StateImage { state, .. }, .. } = &*self.applied();
-            let filter = |reader| FeedFilter { reader, catalog: state.catalog().clone(), last_moves: history.last_moves.clone() };
-            (history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.settings.message_bytes), state.lsn(), only_for.map(filter))
+            let filter = |reader| FeedFilter {
+                reader,
+                catalog: state.catalog().clone(),
+                last_moves: history.last_moves.clone(),
+            };
+            (
+                history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.settings.message_bytes),
+                state.lsn(),
+                only_for.map(filter),
+            )
         };
         let Some(verdicts) = verdicts else { return Ok(None) };
         if verdicts.is_empty() {

@@ -90,7 +90,17 @@ impl Totals {
 impl History {
     pub fn after(start: Lsn) -> Self {
         let (before_start, entries, edits, new_chunks, last_moves) = Default::default();
-        Self { start, before_start, entries, edits, edits_start: start, edits_bytes: 0, last_change: start, new_chunks, last_moves }
+        Self {
+            start,
+            before_start,
+            entries,
+            edits,
+            edits_start: start,
+            edits_bytes: 0,
+            last_change: start,
+            new_chunks,
+            last_moves,
+        }
     }
 
     fn end(&self) -> Lsn {

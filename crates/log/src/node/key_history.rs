@@ -50,7 +50,13 @@ impl EntryKeys {
 
 impl KeyHistory {
     pub fn after(start: Lsn, settings: &LogSettings) -> Self {
-        Self { start, entries: VecDeque::new(), size_bytes: 0, max_bytes: settings.key_history_bytes, max_age: settings.key_history }
+        Self {
+            start,
+            entries: VecDeque::new(),
+            size_bytes: 0,
+            max_bytes: settings.key_history_bytes,
+            max_age: settings.key_history,
+        }
     }
 
     /// Adds the writes of the next entry. `None` stands for every key of its table.

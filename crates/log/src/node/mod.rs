@@ -57,7 +57,9 @@ use self::runtime::seeded;
 use self::stall::Stall;
 use self::wal::Wal;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{ClusterView, DownloadCatalog, FeedPage, FindWrittenKeys, Follow, Leader, SeenEntry, Watch, Witnessed};
+use crate::messages::{
+    ClusterView, DownloadCatalog, FeedPage, FindWrittenKeys, Follow, Leader, SeenEntry, Watch, Witnessed,
+};
 use crate::settings::POLL_WAIT;
 use crate::{LogClient, LogSettings, Report};
 
@@ -370,7 +372,10 @@ impl Voting {
         self.applier.page(after, only_for).await
     }
 
-    async fn find_written_keys(&self, FindWrittenKeys { table, keys, after, through }: FindWrittenKeys) -> Result<Option<KeyHashes>> {
+    async fn find_written_keys(
+        &self,
+        FindWrittenKeys { table, keys, after, through }: FindWrittenKeys,
+    ) -> Result<Option<KeyHashes>> {
         let entries = {
             let applied = self.applier.applied();
             if applied.state().lsn() < through {

@@ -135,7 +135,11 @@ impl Peer {
         result.unwrap_or_else(|| Err(Error::retry("this node has stopped"))).map_err(|error| Unreachable::new(&error))
     }
 
-    async fn send_append(&self, request: AppendEntriesRequest<Types>, order: AppendOrder) -> Result<AppendResult<Types>, RPCError<Types>> {
+    async fn send_append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        order: AppendOrder,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let mut synced = self.wal.synced();
         if self.stall.is_on(*synced.borrow()) {
             return Err(Unreachable::new(&Error::retry("this leader has stalled, and gives way")).into());

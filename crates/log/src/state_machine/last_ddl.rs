@@ -34,11 +34,25 @@ impl LastDdl {
 fn is_upkeep(edit: &Edit) -> bool {
     matches!(
         edit,
-        Edit::BeginJob(_) | Edit::AnnounceOutput { .. } | Edit::Swap { .. } | Edit::AbortJob { .. }
-            | Edit::BeginSplit { .. } | Edit::FinishSplit { .. } | Edit::PlaceTablet { .. }
-            | Edit::BeginCheckpoint | Edit::FinishCheckpoint(_) | Edit::ExtendLine { .. }
-            | Edit::RaiseHorizon { .. } | Edit::ForgetRetired { .. } | Edit::Pin { .. } | Edit::SavePin(_) | Edit::Unpin(_)
-            | Edit::SetRosters(_) | Edit::AddHeat { .. } | Edit::AutoRollup(_) | Edit::ReserveValues { .. }
+        Edit::BeginJob(_)
+            | Edit::AnnounceOutput { .. }
+            | Edit::Swap { .. }
+            | Edit::AbortJob { .. }
+            | Edit::BeginSplit { .. }
+            | Edit::FinishSplit { .. }
+            | Edit::PlaceTablet { .. }
+            | Edit::BeginCheckpoint
+            | Edit::FinishCheckpoint(_)
+            | Edit::ExtendLine { .. }
+            | Edit::RaiseHorizon { .. }
+            | Edit::ForgetRetired { .. }
+            | Edit::Pin { .. }
+            | Edit::SavePin(_)
+            | Edit::Unpin(_)
+            | Edit::SetRosters(_)
+            | Edit::AddHeat { .. }
+            | Edit::AutoRollup(_)
+            | Edit::ReserveValues { .. }
     )
 }
 

@@ -89,7 +89,8 @@ async fn a_delta_node_is_sent_the_rows_of_the_tablets_that_it_held_at_the_time()
     let create = Ddl::create_table("wide", Schema::new(&[("k", ColumnType::BigInt)], 1), 8);
     writer.commit(CommitRequest::of([create.into()])).await.unwrap();
     let start = writer.snapshot().await.unwrap();
-    let tablet_of = |key: u64| &start.catalog.tablets[&start.catalog.tables[&WIDE].tablet_of(KeyHash::of(&key.to_be_bytes()))];
+    let tablet_of =
+        |key: u64| &start.catalog.tablets[&start.catalog.tables[&WIDE].tablet_of(KeyHash::of(&key.to_be_bytes()))];
     let read = async |node: usize, after| {
         let page = readers[node].0.follow_for(&names[node].as_str().into(), after).await.unwrap();
         let Feed::Records { records, through, .. } = page.feed else { panic!("the log is gone") };

@@ -11,8 +11,7 @@ use silt_core::catalog::{MemberState, Role};
 use silt_core::{ColumnType, ErrorKind, Lsn, NodeName, Schema};
 use silt_host::{Cores, Disk};
 use silt_log::{
-    CommitRequest, Ddl, Feed, LogSettings, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step,
-    too_busy,
+    CommitRequest, Ddl, Feed, LogSettings, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step, too_busy,
 };
 use tokio::time::{Instant, sleep, timeout};
 

@@ -53,7 +53,8 @@ async fn they_see_the_ddl_that_was_acknowledged_just_before() {
     while_busy(&cluster, async |wire| {
         for id in 0..120 {
             let ddl = [SWAP, EXCHANGE][id % 2];
-            let (copy, insert) = (format!("COPY t (id, a) FROM STDIN\n{id}\t7\n"), format!("INSERT INTO t (id, a) VALUES ({id}, 7)"));
+            let (copy, insert) =
+                (format!("COPY t (id, a) FROM STDIN\n{id}\t7\n"), format!("INSERT INTO t (id, a) VALUES ({id}, 7)"));
             // The write follows the DDL's commit too closely for the node to have heard of its edits.
             let statements: &[&str] = if id % 4 < 2 { &[ddl, "BEGIN", &copy, "COMMIT"] } else { &[ddl, &insert] };
             let replies = send_whole(wire, statements).await;
@@ -92,7 +93,12 @@ async fn a_transaction_that_is_run_again_has_its_effects_and_its_replies_once() 
             let mut wire = Wire::connect(cluster.port).await;
             wire.ask(reset).await;
             wire.ask(contents).await;
-            assert_eq!((send_whole(&mut wire, &statements).await, wire.ask(contents).await), expected, "{:.60}", case[0]);
+            assert_eq!(
+                (send_whole(&mut wire, &statements).await, wire.ask(contents).await),
+                expected,
+                "{:.60}",
+                case[0]
+            );
         }
     })
     .await;

@@ -197,7 +197,8 @@ impl OptimisticCommit {
                     };
                 }
             }
-            for conflict in conflicts.iter_mut().filter(|conflict| conflict.conflicting_keys.is_none() && !was_altered) {
+            for conflict in conflicts.iter_mut().filter(|conflict| conflict.conflicting_keys.is_none() && !was_altered)
+            {
                 let steps = Vec::from_iter(covered_steps.iter().filter(|it| it.1 == conflict.read_set).map(|it| it.0));
                 if !steps.is_empty() {
                     let read_set = &read_sets[conflict.read_set];
