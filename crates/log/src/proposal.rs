@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The client encodes a proposal and a delta node decodes it. Log nodes read only the header and pass the body on
-//! untouched, so they do no work for each row.
+//! untouched, so they do no work for each row unless they filter the feed.
 
 use std::ops::Range;
 

@@ -26,7 +26,7 @@ silt_core::settings! {
         /// How long a request to the log is retried while there is no leader.
         pub request_timeout: Duration = Duration::from_secs(10),
 
-        /// How long a commit or a request for a snapshot may wait for others to share its round trip (group commit). A
+        /// How long a commit may wait for others to share its entry of the log (group commit). A
         /// connection that sends statements back to back does not wait.
         pub commit_delay: Duration = Duration::from_millis(4),
         /// Small transactions are grouped into Raft proposals of about this size, and larger ones are staged in batches
