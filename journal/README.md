@@ -30,7 +30,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [PostgreSQL's catalogs, for tools that look deep](catalogs-for-tools.md)
 - [Unnesting any subquery](unnesting-subqueries.md)
 - [Where an acknowledgment waits](acknowledgment.md), [the single log's ceiling](log-ceiling.md), and [the leader's link](the-leaders-link.md) with 200 nodes
-- [Writes that arrive together](pipelined-writes.md)
+- [Writes that arrive together](pipelined-writes.md), [one wait for a commit](one-wait-for-a-commit.md), and [the log at a million changes a second](a-million-changes.md)
 - The delta: [the cost of apply](the-cost-of-apply.md), [apply in bulk](apply-in-bulk.md), [threads and memory](threads-and-memory.md), [packs and rebuilds](packs-and-rebuilds.md), and [memory that does not follow the base](bounded-memory.md)
 
 **Rewriting**

@@ -188,7 +188,7 @@ async fn a_transaction_that_outlasts_the_ledgers_memory_fails_only_if_its_rows_c
 
 #[tokio::test]
 async fn the_history_of_keys_spares_such_a_transaction_a_search_of_the_log() {
-    let cluster = outlast_the_ledger(&[FORGETFUL, "--set=log.key_history=10m"]).await;
+    let cluster = outlast_the_ledger(&[FORGETFUL, "--set=log.key_history=10min"]).await;
     assert_eq!(cluster.metric("query-1", "silt_txn_key_history_hits_total").await, 2.0);
     assert_eq!(cluster.metric("query-1", "silt_txn_log_searches_total").await, 0.0);
 }

@@ -1,0 +1,33 @@
+# The log at a million changes a second
+
+## Bytes
+
+On one machine the three log nodes wrote 145 MB/s at 400,000 changes a second, to a disk that saturates near 480. We first compressed 750 made-up orders, of 177 bytes each, in a script:
+
+| | bytes a row |
+|---|---|
+| LZ4 | 123 |
+| Zstandard, at levels 1 and 3 | 95 and 92 |
+| Zstandard at level 1, one block for each column | 72 |
+| Their entropy, roughly | 50 |
+
+So a table that has 256 changes in a proposal is now compressed by column. With fewer, making twenty sets of codes costs more than the rest: 2 µs a row for 125 rows, against 0.6 for 750.
+
+## Slow updates
+
+At two million changes a second, the state machine's 32 MiB of keys cover under two seconds. A slower `UPDATE` redid all its rows, or read the log since its snapshot: gigabytes, through one query node.
+
+| option | what became of it |
+|---|---|
+| A ring of 30 s in the state machine | Not built. Each checkpoint would write 500 MB to every log node's disk, and all commits would wait while 20 million hashes were searched. |
+| **The same hashes beside the state machine** | Chosen. They are only in memory, and are searched on another thread. The ring still validates the commit, from the LSN up to which they were searched. |
+
+## A filtered feed
+
+| option | what became of it |
+|---|---|
+| Bodies that are compressed by hash range, which a log node could cut without opening them | Not built. Sixteen slices of a proposal have some fifty rows each, which is too few to compress by column. |
+| The delta node sends its ranges | With 2,000 tables, each request would have kilobytes, and its ranges would be wrong for a page in which a tablet moves. |
+| **The log node opens the body, and goes by its own catalog** | Chosen. It decompresses an entry once for all readers, and compresses each reader's page again. So it is done only from four delta nodes on. |
+
+Staged rows still go to every node, since a tablet may move between a staging and its commit.
