@@ -25,7 +25,7 @@ const BY_COLUMN: u8 = 1;
 const MIN_CHANGES: usize = 256;
 
 #[derive(Serialize, Deserialize)]
-struct Directory {
+struct BodyDirectory {
     /// Each with the sizes of its streams.
     tables: Vec<(ColumnLayout, Vec<usize>)>,
     /// For each batch, its place among those tables, unless it is stored as it is.
@@ -56,7 +56,7 @@ fn parts(batches: &[Batch], catalog: &Catalog, min_changes: usize) -> Option<Vec
     if tables.is_empty() {
         return None;
     }
-    let directory = Directory {
+    let directory = BodyDirectory {
         tables: tables
             .iter()
             .map(|(layout, streams)| (layout.clone(), streams.iter().map(Vec::len).collect()))
@@ -91,7 +91,7 @@ pub(crate) fn unpack(body: &[u8], sizes_bytes: &[usize]) -> Result<Bytes> {
 }
 
 fn join(plain: &[u8], sizes_bytes: &[usize]) -> Option<Bytes> {
-    let (Directory { tables, batches }, mut rest) = postcard::take_from_bytes(plain).ok()?;
+    let (BodyDirectory { tables, batches }, mut rest) = postcard::take_from_bytes(plain).ok()?;
     if batches.len() != sizes_bytes.len() || rest.len() != sizes_bytes.iter().sum::<usize>() {
         return None;
     }

@@ -27,7 +27,7 @@ const MAX_IN_FLIGHT: usize = 4;
 /// No append follows this many unanswered bytes, since on a slow link it would time out behind them.
 const WINDOW_BYTES: u64 = 2 << 20;
 
-type Append = AppendEntriesRequest<Types>;
+type AppendRequest = AppendEntriesRequest<Types>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum AppendOrder {
@@ -36,22 +36,22 @@ pub(super) enum AppendOrder {
     Pipelined,
 }
 
-struct Pipeline<S, F: Future> {
+struct AppendWindow<S, F: Future> {
     requests: stream::Fuse<S>,
     in_flight: FuturesOrdered<F>,
     /// The size of each of those.
     sizes_bytes: Vec<u64>,
     has_sent: bool,
-    announcement: Option<Append>,
+    announcement: Option<AppendRequest>,
     announce_at: Instant,
 }
 
 /// Sends the requests by `send`, and yields its replies.
 pub(super) fn pipelined<F: Future>(
-    requests: impl Stream<Item = Append> + Unpin,
-    send: impl Fn(Append, AppendOrder) -> F,
+    requests: impl Stream<Item = AppendRequest> + Unpin,
+    send: impl Fn(AppendRequest, AppendOrder) -> F,
 ) -> impl Stream<Item = F::Output> {
-    let pipeline = Pipeline {
+    let pipeline = AppendWindow {
         requests: requests.fuse(),
         in_flight: FuturesOrdered::new(),
         sizes_bytes: Vec::new(),
@@ -65,8 +65,8 @@ pub(super) fn pipelined<F: Future>(
     })
 }
 
-impl<S: Stream<Item = Append> + Unpin, F: Future> Pipeline<S, F> {
-    async fn next_reply(&mut self, send: &impl Fn(Append, AppendOrder) -> F) -> Option<F::Output> {
+impl<S: Stream<Item = AppendRequest> + Unpin, F: Future> AppendWindow<S, F> {
+    async fn next_reply(&mut self, send: &impl Fn(AppendRequest, AppendOrder) -> F) -> Option<F::Output> {
         loop {
             let has_room = self.in_flight.len() < MAX_IN_FLIGHT && self.sizes_bytes.iter().sum::<u64>() < WINDOW_BYTES;
             let may_announce = self.in_flight.is_empty() && self.announcement.is_some();
@@ -90,7 +90,7 @@ impl<S: Stream<Item = Append> + Unpin, F: Future> Pipeline<S, F> {
     }
 
     /// What is to be sent now, given the next request or the end of them.
-    fn unless_announcement(&mut self, request: Option<Append>) -> Option<Append> {
+    fn unless_announcement(&mut self, request: Option<AppendRequest>) -> Option<AppendRequest> {
         let earlier = self.announcement.take();
         // The first may be a probe or a heartbeat, which must go as it is.
         if !self.has_sent || request.as_ref().is_none_or(|request| !request.entries.is_empty()) {

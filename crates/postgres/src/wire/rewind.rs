@@ -15,7 +15,7 @@ pub(super) struct Bookmark {
     unsent_bytes: usize,
 }
 
-enum Search {
+enum EndSearch {
     EndsAfter(usize),
     NeedsMore,
     Hopeless,
@@ -27,17 +27,17 @@ impl Client {
     pub fn try_bookmark(&mut self, is_last: impl Fn(&[u8]) -> bool) -> bool {
         loop {
             match search(&self.input, &is_last) {
-                Search::EndsAfter(bytes) => {
+                EndSearch::EndsAfter(bytes) => {
                     let (position, unsent_bytes) = (self.arrival().statement_end, self.replies.unsent().len());
                     self.bookmark = Some(Bookmark { position, messages: self.input[..bytes].to_vec(), unsent_bytes });
                     return true;
                 }
-                Search::NeedsMore if self.input.len() < MAX_SEARCHED_BYTES => {
+                EndSearch::NeedsMore if self.input.len() < MAX_SEARCHED_BYTES => {
                     if self.intake.read_more(&mut self.socket, &mut self.input).now_or_never() != Some(true) {
                         return false;
                     }
                 }
-                Search::NeedsMore | Search::Hopeless => return false,
+                EndSearch::NeedsMore | EndSearch::Hopeless => return false,
             }
         }
     }
@@ -62,22 +62,24 @@ impl Client {
     }
 }
 
-fn search(input: &[u8], is_last: impl Fn(&[u8]) -> bool) -> Search {
+fn search(input: &[u8], is_last: impl Fn(&[u8]) -> bool) -> EndSearch {
     let mut rest = input;
     while let (Ok(tag), Ok(length)) = (rest.try_get_u8(), rest.try_get_u32()) {
         let max_bytes = match tag {
             b'd' => MAX_SEARCHED_BYTES,
             b'Q' | b'c' => BUFFER_BYTES,
-            _ => return Search::Hopeless,
+            _ => return EndSearch::Hopeless,
         };
         let Some(body_bytes) = (length as usize).checked_sub(4).filter(|&bytes| bytes <= max_bytes) else {
-            return Search::Hopeless;
+            return EndSearch::Hopeless;
         };
         match rest.split_off(..body_bytes) {
-            Some([text @ .., 0]) if tag == b'Q' && is_last(text) => return Search::EndsAfter(input.len() - rest.len()),
+            Some([text @ .., 0]) if tag == b'Q' && is_last(text) => {
+                return EndSearch::EndsAfter(input.len() - rest.len());
+            }
             Some(_) => {}
             None => break,
         }
     }
-    Search::NeedsMore
+    EndSearch::NeedsMore
 }
