@@ -71,7 +71,7 @@ impl FeedFilter {
                     needs.get(tablet).is_none_or(|&(_, needed_through)| entry.lsn <= needed_through)
                 })?;
                 omitted_bytes += (batch.size_bytes() - kept.size_bytes()) as u64;
-                record.steps.extend((!kept.is_empty()).then_some(Step::Write(kept)));
+                record.steps.extend((!kept.is_empty() || batch.is_empty()).then_some(Step::Write(kept)));
             }
             records.extend((!record.steps.is_empty()).then_some(record));
         }
