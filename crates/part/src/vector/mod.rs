@@ -20,6 +20,7 @@ mod concat;
 mod interleave;
 mod numerics;
 mod patch;
+mod picked;
 mod scatter;
 mod short_words;
 mod strings;

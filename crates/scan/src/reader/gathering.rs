@@ -1,26 +1,66 @@
 //! Reads scattered rows of many parts, dead or alive, as one vector for each column. Rollups take dead rows back with these.
 //!
-//! A busy table loses a few rows in each of a thousand blocks at a time. So a block that is in memory costs only one look in the cache for
-//! each column. Any other is loaded whole, since more of its rows will die, unless it has been cut into [strips](super::strips).
+//! A busy table loses a few rows in each of a thousand blocks at a time. So the vectors of a block that is in memory are
+//! found together, and not each by a look in the cache. Any other is loaded whole, since more of its rows will die, unless it has been cut into [strips](super::strips).
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use hashbrown::HashMap;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use silt_core::catalog::SortKeyRange;
-use silt_core::{Class, Column, Error, Lsn, PartId, Result, TableId, TabletId, Value};
+use silt_core::{Column, Error, Lsn, PartId, Result, TableId, TabletId, Value};
 use silt_delta::{DeadRowsPart, TableChanges, TabletOrigin};
-use silt_part::{BLOCK_ROWS, Vector};
+use silt_part::{BLOCK_ROWS, Vector, VectorBuilder};
+use tokio::time::Instant;
 
-use super::entry::{CacheItem, Footer};
+use super::entry::CacheItem;
 use super::parts::PartOrigin;
+use super::strips::hash_of_meanings;
 use super::{BlockId, Part, ReadContext, ReadSnapshot, TableReader};
 
 /// How many blocks that are not in memory are read at once.
 const COLD_BLOCKS_AT_ONCE: usize = 64;
 /// The most text that one call returns for a column.
 const MAX_TEXT_BYTES: usize = 64 << 20;
+/// After this long a block is sought in the cache again, so that the cache knows it to be in use.
+const REMEMBERED_FOR: Duration = Duration::from_secs(2);
+
+/// The vectors of the blocks in which rows have lately died. It keeps none of them in memory.
+#[derive(Default)]
+pub(super) struct GatheredBlocks(Mutex<(HashMap<GatheredBlock, WeakVectors>, Option<Instant>)>);
+
+type WeakVectors = Box<[Weak<Vector>]>;
+
+#[derive(PartialEq, Eq, Hash)]
+struct GatheredBlock {
+    part: PartId,
+    block: u32,
+    rows: u32,
+    /// A hash of their meanings.
+    columns: u64,
+}
+
+impl GatheredBlocks {
+    fn find(&self, blocks: &[GatheredBlock]) -> Vec<Option<Vec<Arc<Vector>>>> {
+        let (known, since) = &mut *self.0.lock();
+        if since.is_none_or(|since| since.elapsed() >= REMEMBERED_FOR) {
+            known.clear();
+            *since = Some(Instant::now());
+        }
+        let found = blocks.iter().map(|block| known.get(block)).collect_vec();
+        // The cache misses of plain reads overlap, but those of the atomic operations below would not.
+        std::hint::black_box(found.iter().flatten().flat_map(|all| all.iter()).map(Weak::strong_count).sum::<usize>());
+        found.into_iter().map(|vectors| vectors?.iter().map(Weak::upgrade).collect()).collect()
+    }
+
+    fn note(&self, block: GatheredBlock, vectors: &[Arc<Vector>]) {
+        self.0.lock().0.insert(block, vectors.iter().map(Arc::downgrade).collect());
+    }
+}
 
 /// One block's vectors, and which of their rows are wanted.
 type PickedBlock = (Vec<Arc<Vector>>, Vec<u32>);
@@ -77,25 +117,37 @@ impl ReadContext {
         Box::pin(async move {
             self.touch(wanted.iter().map(|(part, _)| &**part));
             self.reader.usage().record(table, columns.iter().map(|column| column.id));
-            let mut sources = Vec::<PickedBlock>::new();
-            let mut cold = Vec::new();
+            let meanings = hash_of_meanings(columns);
+            let (mut blocks, mut picks) = (Vec::new(), Vec::new());
             for (part, positions) in wanted {
                 if !positions.is_sorted() || positions.last().is_some_and(|&last| last >= part.rows) {
                     return Err(Error::corrupt(format!("some dead rows are not in {}", part.id)));
                 }
-                let footer = self.reader.0.cache.get(&self.key(part, CacheItem::Footer, 0)).map(|it| it.into_footer());
                 for positions in positions.chunk_by(|a, b| a / BLOCK_ROWS == b / BLOCK_ROWS) {
                     let block = positions[0] / BLOCK_ROWS;
-                    let rows = positions.iter().map(|position| position % BLOCK_ROWS).collect();
-                    match footer.as_ref().and_then(|footer| self.in_memory(part, footer, block, columns)) {
-                        Some(vectors) => sources.push((vectors, rows)),
-                        None => {
-                            let id = BlockId { part: part.clone(), block, rows: part.block_rows(block), footer: None };
-                            let index = sources.len();
-                            cold.push(self.read_cold(id, rows, columns).map_ok(move |source| (index, source)));
-                            sources.push(PickedBlock::default());
-                        }
-                    }
+                    blocks.push(GatheredBlock {
+                        part: part.id,
+                        block,
+                        rows: part.block_rows(block),
+                        columns: meanings,
+                    });
+                    picks.push((part, positions.iter().map(|position| position % BLOCK_ROWS).collect_vec()));
+                }
+            }
+            let remembered = &self.reader.0.gathered_blocks;
+            let mut sources = Vec::<PickedBlock>::with_capacity(blocks.len());
+            let mut cold = Vec::new();
+            for (known, block, (part, rows)) in itertools::izip!(remembered.find(&blocks), blocks, picks) {
+                if let Some(vectors) = known {
+                    sources.push((vectors, rows));
+                } else if let Some(vectors) = self.in_memory(part, block.block, columns) {
+                    remembered.note(block, &vectors);
+                    sources.push((vectors, rows));
+                } else {
+                    let id = BlockId { part: part.clone(), block: block.block, rows: block.rows, footer: None };
+                    let index = sources.len();
+                    cold.push(self.read_cold(id, rows, columns).map_ok(move |source| (index, source)));
+                    sources.push(PickedBlock::default());
                 }
             }
             metrics::counter!("silt_scan_gathered_blocks_total").increment(sources.len() as u64);
@@ -108,7 +160,8 @@ impl ReadContext {
         })
     }
 
-    fn in_memory(&self, part: &Part, footer: &Footer, block: u32, columns: &[Column]) -> Option<Vec<Arc<Vector>>> {
+    fn in_memory(&self, part: &Part, block: u32, columns: &[Column]) -> Option<Vec<Arc<Vector>>> {
+        let footer = self.reader.0.cache.get(&self.key(part, CacheItem::Footer, 0))?.into_footer();
         let vector = |column: &Column| {
             footer.layout.column_type(column.id).filter(|written_as| written_as.is_held_like(column.ty))?;
             let key = self.key(part, CacheItem::Vector { block, column: column.id }, part.block_rows(block));
@@ -139,19 +192,23 @@ impl ReadContext {
 }
 
 fn joined(sources: &[PickedBlock], columns: &[Column]) -> Result<Vec<Vector>> {
-    let picks = (0..).zip(sources).flat_map(|(source, (_, rows))| rows.iter().map(move |&row| (source, row)));
-    let picks = picks.collect_vec();
+    let mut picks = Vec::new();
+    // Merging the dictionaries would cost more than the few rows of each block.
     let join = |(index, column): (usize, &Column)| {
-        let vectors = sources.iter().map(|(vectors, _)| &*vectors[index]).collect_vec();
-        if column.ty.class() != Class::Bytes {
-            return Ok(Vector::interleave(column.ty.class(), &vectors, &picks));
-        }
-        // Merging the dictionaries would cost more than the few rows of each block.
-        let values = picks.iter().map(|&(source, row)| vectors[source as usize].get(row as usize)).collect_vec();
-        if values.iter().map(|value| value.length_bytes()).sum::<usize>() > MAX_TEXT_BYTES {
+        picks.clear();
+        sources.iter().for_each(|(vectors, rows)| picks.extend(rows.iter().map(|&row| (&*vectors[index], row))));
+        let mut values = VectorBuilder::new(column.ty.class());
+        let mut text_bytes = 0;
+        Vector::read_picked(&picks, |value| {
+            text_bytes += value.length_bytes();
+            if text_bytes <= MAX_TEXT_BYTES {
+                values.push(value);
+            }
+        });
+        if text_bytes > MAX_TEXT_BYTES {
             return Err(Error::retry("the rows that have died are too large to be read at once"));
         }
-        Ok(Vector::from_datums(Class::Bytes, values))
+        Ok(values.finish())
     };
     columns.iter().enumerate().map(join).collect()
 }

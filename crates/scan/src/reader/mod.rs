@@ -68,6 +68,7 @@ pub use self::context::{BlockId, ReadContext, ReadCounters};
 pub(crate) use self::context::{FILES_AT_ONCE, VectorId};
 pub use self::entry::Footer;
 use self::entry::{PartCache, PartCacheKey};
+use self::gathering::GatheredBlocks;
 use self::holders::FindHolder;
 use self::in_flight::InFlight;
 pub use self::in_flight::{FetchPermit, ReadPriority};
@@ -117,6 +118,7 @@ struct ReaderState {
     cached_parts: CachedParts,
     probation: Probation,
     read_back: BlocksReadBack,
+    gathered_blocks: GatheredBlocks,
     footer_prefetches: Arc<Semaphore>,
     find_holder: OnceLock<FindHolder>,
     find_lenders: OnceLock<FindLenders>,
@@ -162,6 +164,7 @@ impl TableReader {
             cached_parts: CachedParts::default(),
             probation: Probation::new(size.memory_bytes),
             read_back: BlocksReadBack::new(),
+            gathered_blocks: GatheredBlocks::default(),
             footer_prefetches: Arc::new(Semaphore::new(MAX_FOOTER_PREFETCHES)),
             find_holder: OnceLock::new(),
             find_lenders: OnceLock::new(),

@@ -86,10 +86,13 @@ impl ReadContext {
     }
 
     fn strip_key(&self, id: &BlockId, first_row: u32, columns: &[Column]) -> PartCacheKey {
-        // A strip outlives a restore, after which a new column may have the id of an old one.
-        let meanings = columns.iter().map(|it| (it.id, it.ty, it.former_scale, &it.backfill)).collect_vec();
-        let columns = xxh3_64(&postcard::to_stdvec(&meanings).expect("writing to memory cannot fail"));
-        let item = CacheItem::Strip { block: id.block, first_row, columns };
+        let item = CacheItem::Strip { block: id.block, first_row, columns: hash_of_meanings(columns) };
         self.key(&id.part, item, STRIP_ROWS.min(id.rows - first_row))
     }
+}
+
+/// A strip outlives a restore, after which a new column may have the id of an old one.
+pub(super) fn hash_of_meanings(columns: &[Column]) -> u64 {
+    let meanings = columns.iter().map(|it| (it.id, it.ty, it.former_scale, &it.backfill)).collect_vec();
+    xxh3_64(&postcard::to_stdvec(&meanings).expect("writing to memory cannot fail"))
 }
