@@ -174,6 +174,10 @@ fn reaching(wanted: &[Range<u32>], code: u32) -> Option<&Range<u32>> {
 /// The first cell whose code is at least `code`. It looks nearby first, so a short stretch costs little.
 fn seek<C: Code>(codes: &[C], within: Range<usize>, code: u32) -> usize {
     let (sorted, code) = (&codes[within.clone()], u64::from(code));
+    // A key is often constant in a whole range, and each step of a search would miss the processor's cache.
+    if sorted.last().is_none_or(|last| last.wide() < code) {
+        return within.end;
+    }
     let mut reach = 32;
     while sorted.get(reach).is_some_and(|it| it.wide() < code) {
         reach *= 8;

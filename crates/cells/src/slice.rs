@@ -19,6 +19,8 @@ use crate::search::{CellSearch, FoundCells};
 
 /// An estimate searches about this many blocks of a run.
 const SAMPLED_BLOCKS: usize = 4;
+/// It does not search the smallest runs, up to this many cells in all, but takes them to be like the others.
+const UNSEARCHED_CELLS: u64 = 1 << 16;
 /// Reading this many cells takes about a millisecond.
 const CELLS_PER_YIELD: usize = 1 << 18;
 /// Making a cell of the answer costs about as much as reading this many.
@@ -54,7 +56,16 @@ impl RollupCells {
                 |blocks: &[&std::sync::Arc<CellBlock>]| blocks.len() * search.search(blocks[blocks.len() / 2]).cells();
             blocks.chunks(blocks.len().div_ceil(SAMPLED_BLOCKS).max(1)).map(of_stretch).sum::<usize>() as u64
         };
-        self.runs().map(in_run).sum()
+        let all = self.cells();
+        let (mut visited, mut unsearched) = (0, 0);
+        for run in self.runs() {
+            if unsearched + run.cells() <= UNSEARCHED_CELLS.min(all / 3) {
+                unsearched += run.cells();
+            } else {
+                visited += in_run(run);
+            }
+        }
+        visited + visited * unsearched / (all - unsearched).max(1)
     }
 
     /// One row for each group that has rows, in the order of its keys, with the columns of [`schema_of`](crate::CellLayout::schema_of).
