@@ -7,6 +7,7 @@
 //! | [`distributed`] | Runs a plan on several nodes, and runs it again if one of them is lost. |
 //! | [`runtime`] | The node's threads, memory budget and DataFusion sessions. |
 //! | [`joins`], [`sorts`], [`windows`] | Key filters and build sides for joins, and sorts and windows that count their memory. |
+//! | [`small_plan`] | Runs a plan over a few rows, without starting its operators. |
 //! | [`activity`], [`explain`] | The list of running queries, and what `EXPLAIN` prints. |
 //! | [`settings`] | The settings of the engine, and those of a query. |
 //! | [`statement`], [`materialized`] | What the queries of one statement share, and the rows of a `WITH` query that is computed once. |
@@ -19,6 +20,7 @@ pub mod materialized;
 pub mod runtime;
 pub mod settings;
 pub mod shortcut;
+pub mod small_plan;
 pub mod sorts;
 pub mod statement;
 pub mod windows;

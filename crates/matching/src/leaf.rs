@@ -61,6 +61,10 @@ impl SubtotalsTable {
         Arc::new(SubtotalsExec { table: self.clone(), properties })
     }
 
+    pub fn rows(&self) -> &[RecordBatch] {
+        &self.rows
+    }
+
     pub fn row_count(&self) -> usize {
         self.rows.iter().map(RecordBatch::num_rows).sum()
     }

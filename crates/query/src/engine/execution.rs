@@ -36,7 +36,7 @@ use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::subtotals::{Answering, EdgeRunner, RolledUpTables, RollupUse};
+use super::subtotals::{Answering, EdgeRunner, RolledUpTables, RollupAnswer, RollupUse};
 use super::{Engine, subqueries};
 use crate::planner::plan_cache::BoundPlan;
 use crate::planner::{ExplainOptions, WantedResult};
@@ -140,7 +140,16 @@ impl Execution {
     }
 
     async fn run_bound(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
-        let bound = self.with_rollups(&bound.plan, Some(&bound)).await.and_then(|(_, bound)| bound).unwrap_or(bound);
+        let bound = match self.with_rollups(&bound.plan, Some(&bound)).await {
+            Some(RollupAnswer::Rows(rows)) => {
+                if rows.num_rows() > 0 {
+                    batches.send(rows).await.ok();
+                }
+                return Ok(());
+            }
+            Some(RollupAnswer::Bound(answered)) => answered,
+            _ => bound,
+        };
         let changed = self.with_limited_inputs_run(&bound.plan).await?;
         // The cached operators are those of the plan as it was.
         let unchanged = changed.is_none().then_some(&bound);
@@ -213,12 +222,8 @@ impl Execution {
         Ok(plan)
     }
 
-    /// The plan to run instead, if rollups answer some of its aggregates.
-    async fn with_rollups(
-        &self,
-        plan: &LogicalPlan,
-        bound: Option<&BoundPlan>,
-    ) -> Option<(LogicalPlan, Option<BoundPlan>)> {
+    /// What takes the place of a plan, if rollups answer some of its aggregates.
+    async fn with_rollups(&self, plan: &LogicalPlan, bound: Option<&BoundPlan>) -> Option<RollupAnswer> {
         if self.settings.reuse_aggregates == Reuse::Off {
             return None;
         }
@@ -233,7 +238,8 @@ impl Execution {
 
     /// Puts rollups in place of an optimised plan's scans, and narrows the big sides of its joins.
     async fn narrow(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let plan = self.with_rollups(&plan, None).await.map_or(plan, |(answered, _)| answered);
+        let plan =
+            if let Some(RollupAnswer::Plan(answered)) = self.with_rollups(&plan, None).await { answered } else { plan };
         let changed = self.with_limited_inputs_run(&plan).await?;
         self.with_key_filters(changed.unwrap_or(plan)).await
     }

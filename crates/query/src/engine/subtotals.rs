@@ -7,29 +7,35 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::compute::concat_batches;
+use datafusion::catalog::TableProvider;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
-use futures::TryStreamExt;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::future::{BoxFuture, try_join_all};
+use futures::{TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_advisor::Demands;
 use silt_core::{Error, Result, TableId};
 use silt_exec::runtime::execute_counted;
-use silt_matching::{ChosenPieces, MatchedAggregate, Matches, NamedRollup, Piece, SubtotalsTable, is_worth_learning};
+use silt_exec::small_plan::SmallPlan;
+use silt_matching::{
+    ChosenPieces, MatchedAggregate, Matches, NamedRollup, Piece, SubtotalsExec, SubtotalsTable, is_worth_learning,
+};
 use silt_rollup::Rollups;
-use silt_scan::leaf::SiltTable;
+use silt_scan::leaf::{Parallelism, SiltTable};
 use silt_sql::TimeZone;
 use silt_sql::error::from_datafusion;
 use silt_sql::plan_walk::Walk;
 use tokio::sync::mpsc;
 
-use crate::planner::WantedResult;
-use crate::planner::plan_cache::{BoundPlan, DerivedKind, table_of_scan, with_values};
+use crate::planner::plan_cache::{BoundPlan, DerivedKind, GenericPlan, table_of_scan, with_values};
+use crate::planner::{WantedResult, physical_plan};
 use crate::request::QueryScope;
 
 /// How one query may use rollups.
@@ -109,9 +115,16 @@ pub(super) struct Answering<'a> {
     pub runner: &'a dyn EdgeRunner,
 }
 
+/// What takes the place of a plan.
+pub(super) enum RollupAnswer {
+    Plan(LogicalPlan),
+    /// These two are for a plan from the cache.
+    Bound(BoundPlan),
+    Rows(RecordBatch),
+}
+
 impl Answering<'_> {
-    /// The plan to run instead, if any. It is from the cache if the first was.
-    pub async fn answer(self) -> Option<(LogicalPlan, Option<BoundPlan>)> {
+    pub async fn answer(self) -> Option<RollupAnswer> {
         let find = |plan| Matches::find(plan, &table_of_scan, self.zone, self.runner.state().execution_props());
         let own;
         let matches = match self.bound {
@@ -137,13 +150,39 @@ impl Answering<'_> {
                 .answered(plan, subtotals)
                 .inspect_err(|error| tracing::warn!(%error, "subtotals cannot be added up"))
         };
-        let Some(bound) = self.bound else { return Some((planned(self.plan, &answered).ok()?, None)) };
+        let Some(bound) = self.bound else { return planned(self.plan, &answered).ok().map(RollupAnswer::Plan) };
         let kind = DerivedKind::Totals(answered.iter().map(|it| it.aggregate).collect());
         let empty = || Vec::from_iter(answered.iter().map(SubtotalsTable::without_rows));
         let generic = bound.generic.derive(kind, &[], || planned(&bound.generic.plan, &empty()).ok())?;
+        if let [subtotals] = &answered[..]
+            && let Some(rows) = self.rows_of_few(&generic, subtotals).await
+        {
+            metrics::counter!("silt_query_small_plans_total").increment(1);
+            return Some(RollupAnswer::Rows(rows));
+        }
         let table = &self.tables.0[0].0;
-        let bound = generic.bind_with(bound.values.clone(), answered, table.reader(), table.snapshot())?;
-        Some((bound.plan.clone(), Some(bound)))
+        generic.bind_with(bound.values.clone(), answered, table.reader(), table.snapshot()).map(RollupAnswer::Bound)
+    }
+
+    /// The whole result, if the plan reads only a few subtotals. If it fails, the operators are run, and say why.
+    async fn rows_of_few(&self, totals: &GenericPlan, subtotals: &SubtotalsTable) -> Option<RecordBatch> {
+        if subtotals.row_count() > SmallPlan::MAX_ROWS.min(self.context.session_config().batch_size()) {
+            return None;
+        }
+        if totals.derived.small.get().is_none() {
+            totals.derived.small.set(Box::pin(self.small_plan(&totals.plan)).await).ok();
+        }
+        let plan = totals.derived.small.get()?.clone()?;
+        let rows = concat_batches(&subtotals.schema(), subtotals.rows()).ok()?;
+        let result = stream::once(async move { plan.run(rows) });
+        let result = RecordBatchStreamAdapter::new(totals.plan.schema().inner().clone(), result);
+        execute_counted(self.context, || Ok(Box::pin(result))).ok()?.try_next().await.ok()?
+    }
+
+    async fn small_plan(&self, plan: &LogicalPlan) -> Option<Arc<SmallPlan>> {
+        let mut state = self.runner.state().clone();
+        Parallelism { partitions: 1, ..Parallelism::of(state.config()) }.apply_to(state.config_mut());
+        SmallPlan::of::<SubtotalsExec>(&physical_plan(plan, &state).await.ok()?).map(Arc::new)
     }
 
     async fn chosen_subtotals(

@@ -68,6 +68,33 @@ async fn is_answered(cluster: &Cluster, client: &Client, sql: &str) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_few_subtotals_are_added_up_without_operators() {
+    let (cluster, client) = with_views(&[HOURLY]).await;
+    rows(&client, "SET plan_cache_mode = force_generic_plan").await;
+    let small_plans = async || cluster.metric("query-1", "silt_query_small_plans_total").await;
+    for (sql, is_small) in [
+        ("SELECT count(*), avg(cents), max(shop) # AND at >= '2027-01-02 09:41'", true),
+        ("SELECT count(*), sum(cents), min(state) # AND shop = 99", true),
+        ("SELECT state, count(*) # AND shop = 99 GROUP BY 1 ORDER BY 1", true),
+        ("SELECT date_trunc('day', at), count(*) FILTER (WHERE shop = 1) # GROUP BY 1 ORDER BY 1 DESC", true),
+        ("SELECT shop # GROUP BY 1 HAVING count(*) > 952 ORDER BY sum(cents), 1 LIMIT 2 OFFSET 1", true),
+        ("SELECT shop, state, count(*) # GROUP BY 1, 2 ORDER BY 1, 2 OFFSET 100", true),
+        ("SELECT shop, state, count(*) # GROUP BY ROLLUP (1, 2) ORDER BY 1, 2", false),
+        ("SELECT count(*), random() < 2 #", false),
+    ] {
+        let sql = sql.replace('#', "FROM sales WHERE state IN ('new', 'paid')");
+        let scanned =
+            rows(&client, &format!("SET silt.reuse_aggregates = off; {sql}; RESET silt.reuse_aggregates")).await;
+        let before = small_plans().await;
+        for _ in 0..2 {
+            assert_eq!(rows(&client, &sql).await, scanned, "{sql}");
+        }
+        assert_eq!(small_plans().await > before, is_small, "{sql}");
+    }
+    assert_eq!(error_code(&client, "SELECT 1 / count(*) FROM sales WHERE state = 'new' AND shop = 99").await, "22012");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn queries_of_the_table_use_its_rollups() {
     let (cluster, client) = with_views(&[
         HOURLY,

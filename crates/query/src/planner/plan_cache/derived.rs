@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use silt_exec::small_plan::SmallPlan;
 use silt_matching::Matches;
 
 /// A query with many aggregates could have a plan for each set of them.
@@ -21,12 +22,14 @@ pub(crate) enum DerivedKind {
 
 pub(crate) struct DerivedPlans<Plan> {
     pub matches: OnceLock<Matches>,
+    /// The plan itself, if it reads only subtotals and is simple enough.
+    pub small: OnceLock<Option<Arc<SmallPlan>>>,
     plans: Mutex<BTreeMap<DerivedKind, Arc<Plan>>>,
 }
 
 impl<Plan> DerivedPlans<Plan> {
     pub fn new() -> Self {
-        Self { matches: OnceLock::new(), plans: Mutex::default() }
+        Self { matches: OnceLock::new(), small: OnceLock::new(), plans: Mutex::default() }
     }
 
     pub fn get_or_make(&self, kind: DerivedKind, make: impl FnOnce() -> Option<Plan>) -> Option<Arc<Plan>> {
