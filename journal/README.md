@@ -51,7 +51,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Rosters and replica groups](rosters-and-replica-groups.md)
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Materialized views](materialized-views.md), from the plain difference of two snapshots
-- [Keeping rollups](rollup-upkeep.md) at the cost of what changed
+- [Keeping rollups](rollup-upkeep.md) at the cost of what changed, and [serving them](serving-rollups.md) with less waiting and less CPU
 - [Queries of the table use its rollups](view-matching.md)
 - [Ranges, maximums and windows](what-was-still-scanned.md) that rollups had left to scans
 - [Silt's own rollups](automatic-rollups.md), for the queries that recur

@@ -83,6 +83,4 @@ Either way each step then waits for the store, so **a rollup's columns should fi
 
 ## Not done
 
-A reader waits up to ten seconds for a rollup, however quick its scan would be. `1479241e` bounds that wait for Silt's own rollups, and was taken back untested.
-
 Dividing a large rollup by hash; building several rollups in one pass; and letting a reader pass a step whose cold rows lie outside its window.

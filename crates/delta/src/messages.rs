@@ -92,7 +92,7 @@ pub enum Fetched {
 }
 
 /// When a row was born or died, and which of the two.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChangeStamp(u64);
 
 impl ChangeStamp {

@@ -73,8 +73,9 @@ impl<T: Clone + Send + Sync + 'static> Flight<T> {
         WeakFlight(Arc::downgrade(&self.0))
     }
 
-    /// This does not await, so a waiter cannot be cancelled between taking the work and handing it to a task.
-    fn start(&self) {
+    /// Starts the load before anyone waits. This does not await, so a waiter cannot be cancelled between taking the work and
+    /// handing it to a task.
+    pub fn start(&self) {
         let Some(mut work) = self.0.unstarted.lock().take() else { return };
         // Many loads find all that they need in memory, and then need no task. A wake-up that goes to this waker is
         // not lost, because a new task is always polled once.

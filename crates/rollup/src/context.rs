@@ -1,5 +1,6 @@
 //! What the upkeep of rollups has of its node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub struct RollupContext {
     /// For saving a rollup, or loading one.
     pub(crate) store_permits: Semaphore,
     pub(crate) past_catalogs: PastCatalogs,
+    /// Each reader that waits for a rollup holds a clone, so the reference count is their number plus one.
+    pub(crate) waiting_readers: Arc<()>,
     threads: TaskThreads,
     memory: QueryMemory,
     started: Instant,
@@ -59,6 +62,7 @@ impl RollupContext {
             stream_permits: Semaphore::new(sums_at_once),
             store_permits: Semaphore::new(TRANSFERS_AT_ONCE),
             past_catalogs: PastCatalogs::default(),
+            waiting_readers: Arc::default(),
             threads: threads.for_tasks(),
             memory,
             started: Instant::now(),

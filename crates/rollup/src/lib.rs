@@ -14,6 +14,7 @@
 //! | `pages`, `saved` | A whole rollup as bytes, and in the store. |
 //! | `difference` | The plain difference of two snapshots, summed by the owners of the blocks. It builds rollups, and bridges gaps. |
 //! | `feed` | The signed changes of a table, made once in the cluster. |
+//! | `step_sums` | Turns those changes into runs. |
 //! | `versions` | One copy of a rollup, at each LSN that readers want. |
 //! | `upkeep` | Which nodes hold a rollup, how each follows its table, and how the others read it. |
 //! | `service` | Runs a node's upkeep, and answers other nodes. |
@@ -33,6 +34,7 @@ mod registry;
 mod rollup;
 mod saved;
 mod service;
+mod step_sums;
 mod summing;
 mod upkeep;
 mod versions;

@@ -1,7 +1,8 @@
 //! One node's copy of a rollup, at each LSN that readers have lately asked for.
 //!
 //! A version is a list of immutable runs, so versions share nearly everything. The newest is the *head*. Readers that are ahead of it
-//! note their LSNs, and then share one pass over the feed's steps, which cuts a run at each. So a change is summed once, however many queries run:
+//! note their LSNs as *cuts*, and sleep. One task takes the head through the feed's steps, and wakes the readers of each cut as it gets there.
+//! So a change is summed once, however many queries run:
 //!
 //! ```text
 //! head at 10, readers at 12, 15 and 15      ──▶      versions at 10, 12 = 10 + (10, 12], and 15 = 12 + (12, 15]
@@ -9,29 +10,26 @@
 //!
 //! A reader that is behind the head makes a *detour* of its own from the nearest version, forwards or backwards. Runs are merged off the readers' path.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use datafusion::arrow::datatypes::SchemaRef;
-use futures::future::BoxFuture;
-use futures::{StreamExt, stream};
+use futures::future::{BoxFuture, try_join};
 use parking_lot::Mutex;
-use silt_cells::{CellRun, RollupCells, RowChange};
+use silt_cells::{CellRun, RollupCells};
 use silt_core::{Error, Lsn, Result};
-use silt_host::Flight;
 use silt_scan::leaf::arrow_schema_of;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::context::RollupContext;
-use crate::feed::{ChangeFeed, ChangeFeeds, FeedStep, TableAt};
-use crate::summing::{CellRecipe, ChangeSum, merge_due};
+use crate::feed::{ChangeFeed, ChangeFeeds, TableAt};
+use crate::step_sums::{ChangeCounts, StepInterval};
+use crate::summing::{CellRecipe, merge_due};
 
-const BATCH_ROWS: usize = 4096;
 /// A version other than the head is kept for about as long as a query takes from its snapshot to its first read.
 const KEPT_FOR: Duration = Duration::from_millis(250);
 const MAX_VERSIONS: usize = 256;
@@ -51,7 +49,7 @@ pub(crate) struct RollupVersions {
     schema: SchemaRef,
     state: Mutex<VersionList>,
     has_unmerged: Notify,
-    summed_rows: AtomicU64,
+    has_cuts: Notify,
 }
 
 struct VersionList {
@@ -61,8 +59,31 @@ struct VersionList {
     unmerged: Vec<CellRun>,
     is_merging: bool,
     /// The LSNs past the head that readers are waiting for.
-    cuts: BTreeSet<Lsn>,
-    extension: Option<Flight<()>>,
+    cuts: BTreeMap<Lsn, Arc<Cut>>,
+    /// Nothing moves the head any more.
+    has_stopped: bool,
+    counts: ChangeCounts,
+}
+
+/// A snapshot that readers are waiting for.
+struct Cut {
+    table: TableAt,
+    reached: SetOnce<Result<()>>,
+}
+
+/// Lets no reader wait for a task that has ended.
+struct FailCutsOnDrop(Arc<RollupVersions>);
+
+impl Drop for FailCutsOnDrop {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.has_stopped = true;
+        state.fail_cuts(&stopped());
+    }
+}
+
+fn stopped() -> Error {
+    Error::retry("this copy of the rollup has been given up")
 }
 
 /// The cells at every LSN from `since` to `at`.
@@ -93,20 +114,40 @@ impl VersionList {
 
     fn forget_old(&mut self) {
         let head = self.versions.pop_back();
-        self.versions.retain(|version| version.made.elapsed() < KEPT_FOR);
+        let now = Instant::now();
+        self.versions.retain(|version| now - version.made < KEPT_FOR);
         self.versions.drain(..self.versions.len().saturating_sub(MAX_VERSIONS));
         self.versions.extend(head);
+    }
+
+    /// Wakes the readers of the cuts that the head has reached. Returns where it is, and the next cut that somebody still waits for.
+    fn next_cut(&mut self) -> Option<(Lsn, Arc<Cut>)> {
+        let at = self.head().at;
+        loop {
+            let first = self.cuts.first_entry()?;
+            if *first.key() > at && Arc::strong_count(first.get()) > 1 {
+                return Some((at, first.get().clone()));
+            }
+            first.remove().reached.set(Ok(())).ok();
+        }
+    }
+
+    fn fail_cuts(&mut self, error: &Error) {
+        for cut in std::mem::take(&mut self.cuts).into_values() {
+            cut.reached.set(Err(error.clone())).ok();
+        }
     }
 }
 
 enum VersionRoute {
     Exact(Arc<RollupCells>),
-    ExtendFrom(Lsn),
+    Await { cut: Arc<Cut>, head: Lsn, is_new: bool },
+    Stopped,
     DetourFrom(Version),
 }
 
 impl RollupVersions {
-    /// The caller must run [`Self::keep_merging`].
+    /// The caller must run [`Self::start`].
     pub fn new(
         context: Arc<RollupContext>,
         feeds: Arc<ChangeFeeds>,
@@ -118,11 +159,24 @@ impl RollupVersions {
             versions: [Version::new(table.last_write, table.lsn, cells)].into(),
             unmerged: Vec::new(),
             is_merging: false,
-            cuts: BTreeSet::new(),
-            extension: None,
+            cuts: BTreeMap::new(),
+            has_stopped: false,
+            counts: ChangeCounts::default(),
         });
         let schema = arrow_schema_of(&recipe.definition.columns);
-        Arc::new(Self { context, feeds, recipe, schema, state, has_unmerged: Notify::new(), summed_rows: 0.into() })
+        Arc::new(Self { context, feeds, recipe, schema, state, has_unmerged: Notify::new(), has_cuts: Notify::new() })
+    }
+
+    /// Starts the tasks that move the head and merge its runs. Dropping the future stops them.
+    pub fn start(self: &Arc<Self>) -> impl Future<Output = Error> + use<> {
+        let stop = FailCutsOnDrop(self.clone());
+        let extending = self.context.spawn_small(self.clone().keep_extending());
+        let merging = self.context.spawn_small(self.clone().keep_merging());
+        async move {
+            let _stop = stop;
+            let Err(error) = try_join(extending, merging).await;
+            error
+        }
     }
 
     pub fn newest(&self) -> Arc<RollupCells> {
@@ -130,9 +184,10 @@ impl RollupVersions {
     }
 
     /// Forgets the old versions, and returns how many changes the head has gained since the last call.
-    pub fn tidy(&self) -> u64 {
-        self.state.lock().forget_old();
-        self.summed_rows.swap(0, Relaxed)
+    pub fn tidy(&self) -> ChangeCounts {
+        let mut state = self.state.lock();
+        state.forget_old();
+        std::mem::take(&mut state.counts)
     }
 
     /// The cells of exactly the rows that the table has at a snapshot.
@@ -141,11 +196,13 @@ impl RollupVersions {
             match self.route_to(table) {
                 VersionRoute::Exact(cells) => return Ok(cells),
                 VersionRoute::DetourFrom(version) => return self.detour(version, table).await,
-                VersionRoute::ExtendFrom(head) => {
-                    // Each reader asks the feed itself, so that the feed's next load goes far enough for all of them.
-                    let feed = self.feed();
-                    let steps = feed.next_steps(head, table.last_write, table).await?;
-                    self.shared_extension(feed, steps).wait().await?;
+                VersionRoute::Stopped => return Err(stopped()),
+                VersionRoute::Await { cut, head, is_new } => {
+                    if is_new {
+                        self.feed().load_ahead(head, table.last_write, table);
+                        self.has_cuts.notify_one();
+                    }
+                    cut.reached.wait().await.clone()?;
                 }
             }
         }
@@ -163,55 +220,63 @@ impl RollupVersions {
             head.at = head.at.max(table.lsn);
             return VersionRoute::Exact(head.cells.clone());
         } else if head.at < table.last_write {
-            let at = head.at;
-            state.cuts.insert(table.last_write);
-            return VersionRoute::ExtendFrom(at);
+            let head = head.at;
+            if state.has_stopped {
+                return VersionRoute::Stopped;
+            }
+            let is_new = !state.cuts.contains_key(&table.last_write);
+            let new = || Arc::new(Cut { table: table.clone(), reached: SetOnce::new() });
+            return VersionRoute::Await {
+                cut: state.cuts.entry(table.last_write).or_insert_with(new).clone(),
+                head,
+                is_new,
+            };
         }
-        let nearest = state.versions.iter().min_by_key(|version| version.distance(table)).expect("there is a head");
-        if nearest.distance(table) == 0 {
-            VersionRoute::Exact(nearest.cells.clone())
-        } else {
-            VersionRoute::DetourFrom(nearest.clone())
+        if let Some(exact) = state.versions.iter().rev().find(|version| version.distance(table) == 0) {
+            return VersionRoute::Exact(exact.cells.clone());
+        }
+        let nearest = state.versions.iter().min_by_key(|version| version.distance(table));
+        VersionRoute::DetourFrom(nearest.expect("there is a head").clone())
+    }
+
+    async fn keep_extending(self: Arc<Self>) -> Result<Infallible> {
+        loop {
+            let next = self.state.lock().next_cut();
+            let Some((after, cut)) = next else {
+                self.has_cuts.notified().await;
+                continue;
+            };
+            if let Err(error) = self.context.accounted(self.extend(after, &cut.table)).await {
+                self.state.lock().fail_cuts(&error);
+            }
         }
     }
 
-    fn shared_extension(self: &Arc<Self>, feed: Arc<ChangeFeed>, steps: Vec<Arc<FeedStep>>) -> Flight<()> {
-        let mut state = self.state.lock();
-        state.extension.take_if(|extension| extension.peek().is_some());
-        state
-            .extension
-            .get_or_insert_with(|| Flight::new(self.context.accounted(self.clone().extend(feed, steps))))
-            .clone()
-    }
-
-    /// Moves the head to each LSN that a reader waits for, as far as these steps go. Only one of these runs at a time.
-    async fn extend(self: Arc<Self>, feed: Arc<ChangeFeed>, steps: Vec<Arc<FeedStep>>) -> Result<()> {
-        let end = steps.last().expect("the feed gives at least one step").until;
+    /// Moves the head towards a snapshot, as far as the steps that are ready go, but not past any cut.
+    async fn extend(&self, after: Lsn, table: &TableAt) -> Result<()> {
+        let feed = &self.feed();
+        let steps = &feed.next_steps(after, table.last_write, table).await?;
         self.wait_for_merger().await;
         let _permit = self.context.stream_permits.acquire().await;
-        while let Some((after, until)) = self.next_interval(end) {
-            let (runs, rows) = self.sum(&feed, &steps, after, until, false).await?;
-            self.summed_rows.fetch_add(rows, Relaxed);
-            let mut state = self.state.lock();
-            if state.head().at < until {
-                let mut cells = RollupCells::clone(&state.head().cells);
-                runs.iter().for_each(|run| cells.push(run.clone()));
-                state.head().made = Instant::now();
-                state.versions.push_back(Version::new(until, until, cells));
-                state.unmerged.extend(runs);
-            }
+        let end = table.last_write.min(steps.last().expect("the feed gives at least one step").until);
+        let until = self.state.lock().cuts.keys().next().map_or(end, |&first| first.min(end));
+        let (runs, counts) = StepInterval { feed, steps, after, until }.sum(&self.recipe, &self.schema, false).await?;
+        self.feeds.sweep();
+
+        let mut state = self.state.lock();
+        state.counts.summed += counts.summed;
+        state.counts.skipped += counts.skipped;
+        // A reader may have moved the head meanwhile, but only past LSNs that changed nothing.
+        if state.head().at < until {
+            let mut cells = RollupCells::clone(&state.head().cells);
+            runs.iter().for_each(|run| cells.push(run.clone()));
+            state.head().made = Instant::now();
+            state.versions.push_back(Version::new(until, until, cells));
+            state.unmerged.extend(runs);
             self.has_unmerged.notify_one();
         }
-        self.state.lock().forget_old();
-        self.feeds.sweep();
+        state.forget_old();
         Ok(())
-    }
-
-    fn next_interval(&self, end: Lsn) -> Option<(Lsn, Lsn)> {
-        let mut state = self.state.lock();
-        let after = state.head().at;
-        state.cuts.retain(|&cut| cut > after);
-        Some((after, end.min(*state.cuts.first()?))).filter(|_| after < end)
     }
 
     /// The wait has an end, because the merger stops when its node gives the copy up.
@@ -231,11 +296,8 @@ impl RollupVersions {
             metrics::counter!("silt_rollup_detours_total").increment(1);
             let is_backwards = table.lsn < from.since;
             let (mut after, until) = if is_backwards { (table.lsn, from.since) } else { (from.at, table.last_write) };
-            let mut later = table.clone();
-            if is_backwards {
-                later = TableAt::new(&self.context.reader.snapshot().await?, self.recipe.definition.table)?;
-            }
-            let feed = self.feed();
+            let later = if is_backwards { self.table_from(until).await? } else { table.clone() };
+            let feed = &self.feed();
             let mut cells = RollupCells::clone(&from.cells);
             let mut changes = self.recipe.no_cells();
             let mut summed_rows = 0;
@@ -245,13 +307,14 @@ impl RollupVersions {
                 {
                     return Err(Error::retry("too much has changed since the snapshot"));
                 }
-                let steps = feed.next_steps(after, until, &later).await?;
+                let steps = &feed.next_steps(after, until, &later).await?;
                 let end = until.min(steps.last().expect("the feed gives at least one step").until);
-                let (runs, rows) = self.sum(&feed, &steps, after, end, is_backwards).await?;
+                let interval = StepInterval { feed, steps, after, until: end };
+                let (runs, counts) = interval.sum(&self.recipe, &self.schema, is_backwards).await?;
                 runs.into_iter().for_each(|run| changes.push(run));
                 merge_due(&mut changes).await?;
                 self.feeds.sweep();
-                summed_rows += rows;
+                summed_rows += counts.summed + counts.skipped;
                 after = end;
             }
             changes.runs().for_each(|run| cells.push(run.clone()));
@@ -263,47 +326,18 @@ impl RollupVersions {
         })
     }
 
-    /// The runs of the changes after `after` and up to `until`, or of their undoing, and how many changes there were.
-    async fn sum(
-        &self,
-        feed: &ChangeFeed,
-        steps: &[Arc<FeedStep>],
-        mut after: Lsn,
-        until: Lsn,
-        is_undone: bool,
-    ) -> Result<(Vec<CellRun>, u64)> {
-        let place = |column| (feed.index_of(column).expect("the feed was chosen for these columns"), column.ty);
-        let columns: Arc<[_]> = self.recipe.definition.columns.iter().map(place).collect();
-        let mut sides = [(RowChange::Died, Vec::new()), (RowChange::Born, Vec::new())];
-        for step in steps {
-            let end = until.min(step.until);
-            if step.after <= after && after < end {
-                for (change, selected) in &mut sides {
-                    let rows = step.select(*change, after, end)?;
-                    selected.extend(rows.chunks(BATCH_ROWS).map(|rows| (step.clone(), rows.to_vec())));
-                }
-                after = end;
-            }
+    /// The table at a committed LSN, or at a later one.
+    async fn table_from(&self, lsn: Lsn) -> Result<TableAt> {
+        let reader = &self.context.reader;
+        let table = self.recipe.definition.table;
+        match TableAt::heard_of(reader, table) {
+            Some(heard) if heard.lsn >= lsn => Ok(heard),
+            _ => TableAt::new(&reader.snapshot().await?, table),
         }
-        if after != until {
-            return Err(Error::internal(format!("the changes from {after} to {until} are missing")));
-        }
-        let [(_, died), (_, born)] = sides;
-        let rows = died.iter().chain(&born).map(|(_, rows)| rows.len() as u64).sum();
-        let (taken, added) = if is_undone { (born, died) } else { (died, born) };
-        let mut sum = ChangeSum::new(&self.recipe);
-        for (change, selected) in [(RowChange::Died, taken), (RowChange::Born, added)] {
-            let columns = columns.clone();
-            let schema = self.schema.clone();
-            let batches = stream::iter(selected).map(move |(step, rows)| step.batch(&rows, &columns, &schema));
-            sum.add(change, batches.boxed()).await?;
-        }
-        metrics::counter!("silt_rollup_changed_rows_total").increment(rows);
-        Ok((sum.finish()?, rows))
     }
 
     /// Merges the head's runs a little at a time, and gives it each result.
-    pub async fn keep_merging(self: Arc<Self>) -> Result<Infallible> {
+    async fn keep_merging(self: Arc<Self>) -> Result<Infallible> {
         let mut merged = {
             let mut state = self.state.lock();
             state.unmerged.clear();

@@ -207,11 +207,17 @@ ROLLUP_BUGS = {
         "snapshot: then,",
         "snapshot: self.snapshot().await?.0,",
     ),
+    # A rollup skips an update that leaves only some of its columns alone.
+    "update-skipped": (
+        "rollup/src/feed/pairing.rs",
+        "self.0 & other.0 == other.0",
+        "self.0 & other.0 != 0",
+    ),
     # A gap is read as no change.
     "gap-is-no-change": (
         "rollup/src/feed/gathering.rs",
         "FeedStep::new(after, until, None)",
-        "FeedStep::new(after, until, Some(ChangedRows::default()))",
+        "FeedStep::new(after, until, Some(GroupedRows::default()))",
     ),
 }
 

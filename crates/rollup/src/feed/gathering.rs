@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
-use metrics::counter;
+use metrics::{counter, histogram};
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
 use silt_core::{Column, Lsn, Position, Result, TableId};
@@ -15,8 +15,11 @@ use silt_delta::{ChangeStamp, PartDeaths, TableChanges, TabletOrigin};
 use silt_host::rpc::Request;
 use silt_part::{BLOCK_ROWS, Vector};
 use silt_scan::reader::{Part, ReadCounters, ReadPriority};
+use tokio::time::Instant;
 
-use super::step::{ChangedRows, FeedStep};
+use super::pairing::Pairing;
+use super::rows::ChangedRows;
+use super::step::{FeedStep, GroupedRows};
 use crate::context::RollupContext;
 
 const GATHER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,11 +57,15 @@ pub(super) async fn make_step(
     context: &RollupContext,
     table: TableId,
     columns: &Arc<[Column]>,
+    pairing: &Pairing,
     tablets: &[TabletOrigin],
     after: Lsn,
     until: Lsn,
 ) -> Result<FeedStep> {
+    let began = Instant::now();
     let TableChanges { until, tablets } = context.reader.changes(tablets, columns, after, until).await?;
+    histogram!("silt_rollup_step_seconds", "stage" => "delta").record(began.elapsed());
+    let listed = Instant::now();
     counter!("silt_rollup_steps_total").increment(1);
     let Some(tablets) = tablets else { return Ok(FeedStep::new(after, until, None)) };
     let mut pieces = Vec::new();
@@ -94,8 +101,12 @@ pub(super) async fn make_step(
             }
         }
     }
+    histogram!("silt_rollup_step_seconds", "stage" => "gather").record(listed.elapsed());
+    let gathered = Instant::now();
     let rows = ChangedRows::concat(pieces);
     counter!("silt_rollup_fed_rows_total").increment(rows.stamps.len() as u64);
+    let rows = GroupedRows::of(&rows, &pairing.unchanged(&rows));
+    histogram!("silt_rollup_step_seconds", "stage" => "pair").record(gathered.elapsed());
     Ok(FeedStep::new(after, until, Some(rows)))
 }
 

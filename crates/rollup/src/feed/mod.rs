@@ -12,9 +12,11 @@
 //! one whose parent is silent just does that itself, and nothing is elected or handed over.
 //!
 //! All who want the changes after one LSN share one load, and the next load goes as far as any of them has asked meanwhile. So the calls follow
-//! the stream, however many queries there are.
+//! the stream, however many queries there are. The feeder makes a few steps at once, so that a reader waits for its own step alone.
 
 mod gathering;
+mod pairing;
+mod rows;
 mod step;
 
 use std::collections::BTreeMap;
@@ -36,6 +38,8 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::gathering::GatherRows;
+pub(crate) use self::pairing::ColumnSet;
+use self::pairing::Pairing;
 pub(crate) use self::step::FeedStep;
 use self::step::SentStep;
 use crate::context::RollupContext;
@@ -47,6 +51,8 @@ const BUDGET_DIVISOR: u64 = 8;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 const PULL_BYTES: u64 = 8 << 20;
 const PULL_TIMEOUT: Duration = Duration::from_secs(120);
+/// More would shorten a reader's wait a little, but each step has a fixed cost. See journal/serving-rollups.md.
+const STEPS_AT_ONCE: usize = 2;
 const HEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A table at one snapshot, in the little that another node needs to bring a rollup there.
@@ -70,8 +76,18 @@ impl TableAt {
         is_known.then(|| Self { lsn, last_write: self.last_write.min(lsn), ..self })
     }
 
+    /// Ends once the delta can answer for this snapshot, or has refused to.
+    pub async fn until_applied(&self, reader: &TableReader) {
+        reader.changes(&self.tablets, &[], self.lsn, self.lsn).await.ok();
+    }
+
+    /// If not, one cannot stand in for the other: a later snapshot's tablets may know nothing of the time before a `TRUNCATE`.
+    fn has_tablets_of(&self, other: &Self) -> bool {
+        self.tablets.iter().map(|it| it.id).eq(other.tablets.iter().map(|it| it.id))
+    }
+
     /// At the latest snapshot that this node has taken.
-    fn heard_of(reader: &TableReader, table: TableId) -> Option<Self> {
+    pub fn heard_of(reader: &TableReader, table: TableId) -> Option<Self> {
         Self::new(&reader.latest_snapshot(), table).ok()
     }
 }
@@ -101,7 +117,10 @@ pub(crate) struct ChangeFeeds {
 
 #[derive(Default)]
 struct TableFeeds {
-    /// It has the columns of all of the table's rollups.
+    /// The columns of all of the table's rollups.
+    read: Vec<Column>,
+    /// It has those columns, except any that only a rollup which is yet to be built reads. They are probably in no cache, so each
+    /// step would wait for the store.
     declared: Option<Arc<ChangeFeed>>,
     /// For the moments in which nodes disagree on those.
     others: Vec<Arc<ChangeFeed>>,
@@ -119,10 +138,22 @@ impl ChangeFeeds {
         let mut by_table = self.by_table.lock();
         let mut old = std::mem::take(&mut *by_table);
         for (table, columns) in columns {
-            let columns: Arc<[_]> = columns.into_values().collect();
-            let unchanged = old.remove(&table).and_then(|old| old.declared).filter(|feed| feed.columns == columns);
-            let declared = Some(unchanged.unwrap_or_else(|| self.new_feed(table, columns)));
-            by_table.insert(table, TableFeeds { declared, others: Vec::new() });
+            let read = columns.into_values().collect_vec();
+            let old = old.remove(&table).and_then(|old| old.declared);
+            let columns: Arc<[_]> =
+                read.iter().filter(|it| old.as_ref().is_none_or(|old| has(&old.columns, it))).cloned().collect();
+            let declared = old.filter(|old| old.columns == columns).unwrap_or_else(|| self.new_feed(table, columns));
+            by_table.insert(table, TableFeeds { read, declared: Some(declared), others: Vec::new() });
+        }
+    }
+
+    /// Says that the build of a rollup with these columns has ended.
+    pub fn include(&self, table: TableId, columns: &[Column]) {
+        if let Some(TableFeeds { read, declared: Some(feed), .. }) = self.by_table.lock().get_mut(&table) {
+            let wider = read.iter().filter(|it| has(&feed.columns, it) || has(columns, it));
+            if wider.clone().count() > feed.columns.len() {
+                *feed = self.new_feed(table, wider.cloned().collect());
+            }
         }
     }
 
@@ -143,26 +174,14 @@ impl ChangeFeeds {
     }
 
     fn new_feed(&self, table: TableId, columns: Arc<[Column]>) -> Arc<ChangeFeed> {
-        Arc::new(ChangeFeed { context: self.context.clone(), table, columns, state: Mutex::default() })
+        let (pairing, running, state) = Default::default();
+        Arc::new(ChangeFeed { context: self.context.clone(), table, columns, pairing, running, state })
     }
 
-    pub async fn serve(&self, PullSteps { table, columns, mut after, until, at }: PullSteps) -> Result<Vec<SentStep>> {
+    pub async fn serve(&self, PullSteps { table, columns, after, until, at }: PullSteps) -> Result<Vec<SentStep>> {
         self.sweep();
         let feed = self.find(table, &columns, |feed| feed.columns == columns);
-        let mut sent = Vec::new();
-        let mut size_bytes = 0;
-        while after < until && size_bytes < PULL_BYTES {
-            for step in feed.next_steps(after, until, &at).await? {
-                sent.push(step.to_send());
-                size_bytes += step.size_bytes();
-                after = step.until;
-            }
-            // Most of the asker's readers need only these, and must not wait for the next.
-            if !feed.has_step_after(after) {
-                break;
-            }
-        }
-        Ok(sent)
+        Ok(feed.next_steps(after, until, &at).await?.iter().map(|step| step.to_send()).collect())
     }
 
     /// Forgets the steps that are old, and then the oldest of the rest until they fit. It is cheap to call often.
@@ -198,11 +217,18 @@ impl ChangeFeeds {
     }
 }
 
+fn has(columns: &[Column], column: &Column) -> bool {
+    columns.iter().any(|own| own.id == column.id)
+}
+
 /// The recent changes of some columns of one table.
 pub(crate) struct ChangeFeed {
     context: Arc<RollupContext>,
     table: TableId,
     columns: Arc<[Column]>,
+    pairing: Pairing,
+    /// Each load that has not ended holds a clone, so the reference count is their number plus one.
+    running: Arc<()>,
     state: Mutex<FeedState>,
 }
 
@@ -212,6 +238,8 @@ struct FeedState {
     loads: BTreeMap<Lsn, StepLoad>,
     /// The latest snapshot that anyone has asked about.
     latest: Option<TableAt>,
+    /// The latest LSN whose changes anyone has asked for.
+    wanted: Option<Lsn>,
     heated_at: Option<Instant>,
 }
 
@@ -223,7 +251,7 @@ impl FeedState {
     }
 
     fn load_past(&self, lsn: Lsn) -> Option<&StepLoad> {
-        self.loads.range(..=lsn).next_back().map(|(_, load)| load).filter(|load| load.goes_past(lsn))
+        self.loads.range(..=lsn).next_back().map(|(_, load)| load).filter(|load| load.end() > Some(lsn))
     }
 }
 
@@ -235,15 +263,13 @@ struct StepLoad {
 }
 
 impl StepLoad {
-    fn goes_past(&self, lsn: Lsn) -> bool {
-        match self.steps.peek() {
-            None => self.asked_until > lsn,
-            Some(steps) => steps.as_ref().is_ok_and(|steps| steps.last().is_some_and(|last| last.until > lsn)),
-        }
+    /// Where it ends, or is expected to. `None` if it has failed.
+    fn end(&self) -> Option<Lsn> {
+        self.steps.peek().map_or(Some(self.asked_until), |steps| Some(steps.as_ref().ok()?.last()?.until))
     }
 
     fn size_bytes(&self) -> u64 {
-        self.steps.peek().into_iter().flatten().flat_map(|steps| steps.iter()).map(|step| step.size_bytes()).sum()
+        self.steps.peek().into_iter().flatten().flat_map(|steps| steps.iter()).map(|step| step.size_bytes).sum()
     }
 }
 
@@ -253,26 +279,59 @@ impl ChangeFeed {
     }
 
     /// At least one step, of which the first has the LSN after `after`, and each of the others the LSN after the one before it. They may end before
-    /// `until` or after it. `at` must not be before `until`.
+    /// `until` or after it, since only the first is waited for. `at` must not be before `until`.
     pub async fn next_steps(self: &Arc<Self>, after: Lsn, until: Lsn, at: &TableAt) -> Result<Vec<Arc<FeedStep>>> {
         if after >= until || until > at.lsn {
             return Err(Error::internal(format!("no changes lie after {after} and up to {until}, at {}", at.lsn)));
         }
         loop {
-            let steps = self.load_after(after, until, at).wait().await?;
-            let steps = steps.iter().filter(|step| step.until > after).cloned().collect_vec();
-            if !steps.is_empty() {
+            let load = self.load_after(&mut self.state.lock(), after, until, at);
+            load.start();
+            self.load_ahead(after, until, at);
+            let mut steps = load.wait().await?.iter().filter(|step| step.until > after).cloned().collect_vec();
+            if let Some(last) = steps.last() {
+                self.load_ahead(last.until, until, at);
+                self.add_ready_steps(&mut steps, until);
                 return Ok(steps);
             }
         }
     }
 
-    fn has_step_after(&self, after: Lsn) -> bool {
-        self.state.lock().load_past(after).is_some_and(|load| load.steps.peek().is_some())
+    fn add_ready_steps(&self, steps: &mut Vec<Arc<FeedStep>>, until: Lsn) {
+        let state = self.state.lock();
+        let mut size_bytes: u64 = steps.iter().map(|step| step.size_bytes).sum();
+        while let Some(end) = steps.last().map(|last| last.until).filter(|&end| end < until && size_bytes < PULL_BYTES)
+            && let Some(load) = state.load_past(end)
+            && let Some(Ok(ready)) = load.steps.peek()
+        {
+            steps.extend(ready.iter().filter(|step| step.until > end).cloned());
+            size_bytes += load.size_bytes();
+        }
     }
 
-    fn load_after(self: &Arc<Self>, after: Lsn, until: Lsn, at: &TableAt) -> Flight<Arc<[Arc<FeedStep>]>> {
-        let state = &mut *self.state.lock();
+    /// Notes that the changes after `after` and up to `until` will be asked for. It starts on those that no load covers yet, if there is room.
+    pub fn load_ahead(self: &Arc<Self>, after: Lsn, until: Lsn, at: &TableAt) {
+        let mut state = self.state.lock();
+        let latest = state.note(at).clone();
+        let wanted = state.wanted.map_or(until, |wanted| wanted.max(until));
+        state.wanted = Some(wanted);
+        let end = state.loads.last_key_value().and_then(|(_, load)| load.end()).map_or(after, |end| end.max(after));
+        // Two pulls at once could both bring the step that lies across their boundary.
+        let at_once = || if self.context.fleet.parent(self.key()).is_some() { 1 } else { STEPS_AT_ONCE };
+        if end < wanted && latest.has_tablets_of(at) && Arc::strong_count(&self.running) <= at_once() {
+            let load = self.load_after(&mut state, end, wanted, &latest);
+            drop(state);
+            load.start();
+        }
+    }
+
+    fn load_after(
+        self: &Arc<Self>,
+        state: &mut FeedState,
+        after: Lsn,
+        until: Lsn,
+        at: &TableAt,
+    ) -> Flight<Arc<[Arc<FeedStep>]>> {
         state.note(at);
         if let Some(load) = state.load_past(after) {
             return load.steps.clone();
@@ -280,11 +339,9 @@ impl ChangeFeed {
         // Readers on other nodes are about to ask for whatever this one has heard of.
         let heard = TableAt::heard_of(&self.context.reader, self.table);
         let latest = &state.note(heard.as_ref().unwrap_or(at)).clone();
-        // A later snapshot's tablets may know nothing of the time before a `TRUNCATE`.
-        let has_same_tablets = latest.tablets.iter().map(|it| it.id).eq(at.tablets.iter().map(|it| it.id));
         let (until, at) = match state.loads.range((Excluded(after), Unbounded)).next() {
             Some((&next, _)) => (until.min(next), at),
-            None if has_same_tablets => (until.max(latest.last_write), latest),
+            None if latest.has_tablets_of(at) => (until.max(latest.last_write), latest),
             None => (until, at),
         };
         let steps = Flight::new(self.context.accounted(self.clone().load(after, until, at.clone())));
@@ -293,12 +350,13 @@ impl ChangeFeed {
     }
 
     fn load(self: Arc<Self>, after: Lsn, until: Lsn, at: TableAt) -> BoxFuture<'static, Result<Arc<[Arc<FeedStep>]>>> {
+        let running = self.running.clone();
         Box::pin(async move {
+            let _running = running;
             let request = PullSteps { table: self.table, columns: self.columns.clone(), after, until, at };
             let fleet = &self.context.fleet;
-            let key = xxh3_64(&self.table.0.to_le_bytes());
             let mut failed = Vec::new();
-            while let Some(parent) = fleet.parent(key).filter(|parent| !failed.contains(&parent.name)) {
+            while let Some(parent) = fleet.parent(self.key()).filter(|parent| !failed.contains(&parent.name)) {
                 match fleet.call(&parent, &request, CallPatience::UntilSilent, PULL_TIMEOUT).await {
                     Ok(sent) => return self.receive(after, sent),
                     Err(error) => tracing::debug!(%error, "cannot pull a table's changes"),
@@ -306,10 +364,22 @@ impl ChangeFeed {
                 failed.push(parent.name.clone());
             }
             self.keep_warm();
-            let step =
-                gathering::make_step(&self.context, self.table, &self.columns, &request.at.tablets, after, until);
+            let step = gathering::make_step(
+                &self.context,
+                self.table,
+                &self.columns,
+                &self.pairing,
+                &request.at.tablets,
+                after,
+                until,
+            );
             Ok([Arc::new(step.await?)].into())
         })
+    }
+
+    /// What its feeder is chosen by.
+    fn key(&self) -> u64 {
+        xxh3_64(&self.table.0.to_le_bytes())
     }
 
     fn receive(&self, after: Lsn, sent: Vec<SentStep>) -> Result<Arc<[Arc<FeedStep>]>> {

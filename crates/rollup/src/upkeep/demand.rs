@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::messages::RollupSize;
+use crate::step_sums::ChangeCounts;
 
 const HALF_LIFE: Duration = Duration::from_secs(5);
 const CHANGES_PER_CALL: u64 = 2000;
@@ -28,7 +29,9 @@ const READ_LATELY: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(super) struct Demand {
     savings: RecentRate,
+    /// The changes that it sums, and those that the feed brings.
     changes: RecentRate,
+    fed: RecentRate,
     read_at: Option<Instant>,
 }
 
@@ -57,8 +60,9 @@ impl Demand {
         self.read_at = Some(now);
     }
 
-    pub fn note_changes(&mut self, changes: u64, now: Instant) {
-        self.changes.add(changes, now);
+    pub fn note_changes(&mut self, counts: ChangeCounts, now: Instant) {
+        self.changes.add(counts.summed, now);
+        self.fed.add(counts.summed + counts.skipped, now);
     }
 
     pub fn changes_per_second(&self, now: Instant) -> u64 {
@@ -77,7 +81,7 @@ impl Demand {
         let is_read = self.read_at.is_some_and(|then| now - then < READ_LATELY);
         let max_changes = if is_read { BEAT_CHANGES_IF_READ } else { BEAT_CHANGES_IF_UNREAD };
         let mut beat = SLOWEST_BEAT;
-        while beat > QUICKEST_BEAT && self.changes.at(now) * beat.as_secs_f64() > max_changes {
+        while beat > QUICKEST_BEAT && self.fed.at(now) * beat.as_secs_f64() > max_changes {
             beat /= 2;
         }
         beat
@@ -100,7 +104,8 @@ mod tests {
         for _ in 0..60 * reads_per_second {
             now += Duration::from_secs(1) / reads_per_second;
             demand.note_own_read(1000, 100, now);
-            demand.note_changes(BUSY.changes_per_second / u64::from(reads_per_second), now);
+            let summed = BUSY.changes_per_second / u64::from(reads_per_second);
+            demand.note_changes(ChangeCounts { summed, skipped: 0 }, now);
         }
         (demand, now)
     }

@@ -5,6 +5,7 @@
 //! Nodes that disagree on the homes do some work twice, and no more.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,7 +92,7 @@ impl Upkeep {
             // It ends only by a panic, or when its node is out of memory.
             let Err(error) =
                 self.context.spawn_small(async move { Ok(join(this.keep(), this.keep_saving()).await) }).await;
-            self.standing.send_replace(RollupStanding::Suspended(error.message));
+            self.stand(RollupStanding::Suspended(error.message));
             sleep(SUSPENSION_FACTOR * MIN_SUSPENSION).await;
         }
     }
@@ -106,7 +107,7 @@ impl Upkeep {
             failure.take_if(|(_, until)| *until <= Instant::now());
             let survey = self.survey(self.likely_holders()).await;
             let may_build = failure.is_none() && self.is_first_home();
-            self.standing.send_replace(survey.standing(failure.as_ref().map(|(reason, _)| reason)));
+            self.stand(survey.standing(failure.as_ref().map(|(reason, _)| reason)));
 
             let began = Instant::now();
             let held = survey.held().next();
@@ -140,7 +141,7 @@ impl Upkeep {
                 suspension = (2 * suspension).max(SUSPENSION_FACTOR * cost).min(MAX_SUSPENSION);
             }
             if !matches!(*self.standing.borrow(), RollupStanding::Remote { .. }) {
-                self.standing.send_replace(RollupStanding::Suspended(error.message.clone()));
+                self.stand(RollupStanding::Suspended(error.message.clone()));
             }
             failure = Some((error.message, Instant::now() + suspension));
         }
@@ -213,12 +214,12 @@ impl Upkeep {
     async fn find_or_build(&self) -> Option<Result<Anchor>> {
         let survey = self.survey(self.context.fleet.ranked(self.key.hash())).await;
         if let Some((holder, _)) = survey.held().next() {
-            self.standing.send_replace(survey.standing(None));
+            self.stand(survey.standing(None));
             return Some(self.copy_from(holder).await);
         } else if survey.has_builder() {
             return None;
         }
-        self.standing.send_replace(RollupStanding::Building);
+        self.stand(RollupStanding::Building);
         if let Some(anchor) = self.load().boxed().await {
             counter!("silt_rollup_loads_total").increment(1);
             return Some(Ok(anchor));
@@ -252,15 +253,16 @@ impl Upkeep {
             let cells = RollupCells::clone(&anchor.cells);
             let versions =
                 RollupVersions::new(self.context.clone(), self.feeds.clone(), self.recipe.clone(), &table, cells);
+            // They go on during a bridge, in case the feed has only had a passing failure.
+            let mut tasks = pin!(versions.start());
             // Readers have been waiting for the bridge. After a build they scan until it has caught up.
             if matches!(self.standing(), RollupStanding::Held { .. }) {
-                self.standing.send_replace(RollupStanding::Held { versions: versions.clone(), anchored_at: table.lsn });
+                self.stand(RollupStanding::Held { versions: versions.clone(), anchored_at: table.lsn });
                 sleep(QUICKEST_BEAT).await;
             }
-            let merging = self.context.spawn_small(versions.clone().keep_merging());
             let end = tokio::select! {
                 biased;
-                Err(error) = merging => return Err(error),
+                error = &mut tasks => return Err(error),
                 () = self.found_wrong.notified() => return Err(Error::internal("its cells were inconsistent")),
                 end = self.follow(&versions, &mut anchor, age) => end?,
             };
@@ -295,8 +297,7 @@ impl Upkeep {
                         Ok(cells) => *anchor = Anchor { snapshot, cells },
                         Err(error) => return Ok(FollowEnd::Gap(error)),
                     }
-                    self.standing
-                        .send_replace(RollupStanding::Held { versions: versions.clone(), anchored_at: table.lsn });
+                    self.stand(RollupStanding::Held { versions: versions.clone(), anchored_at: table.lsn });
                     age = began.elapsed();
                 }
             }
@@ -328,7 +329,7 @@ impl Upkeep {
         let survey = self.survey(self.homes()).await;
         let is_safe = survey.held().count() == HOMES;
         if is_safe {
-            self.standing.send_replace(survey.standing(None));
+            self.stand(survey.standing(None));
         }
         is_safe
     }

@@ -4,6 +4,7 @@ mod copying;
 mod demand;
 mod holding;
 pub(crate) mod messages;
+mod patience;
 mod saving;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use tokio::time::{Instant, timeout};
 use self::copying::OpenCopies;
 use self::demand::Demand;
 use self::messages::{CopyStart, Presence, ReadSlice, RollupSize, SliceReply};
+use self::patience::MAX_PATIENCE;
 use crate::context::RollupContext;
 use crate::feed::{ChangeFeeds, TableAt};
 use crate::key::RollupKey;
@@ -33,8 +35,8 @@ use crate::pages::CellPages;
 use crate::summing::CellRecipe;
 use crate::versions::RollupVersions;
 
-/// How long a reader waits for a holder to reach its snapshot, before it scans. It is long, since the scans of all who wait may swamp the fleet.
-const READ_PATIENCE: Duration = Duration::from_secs(10);
+/// A holder gives up before this, so a call that lasts longer has probably been lost. It is then made again, with the second limit.
+const FIRST_SLICE_TIMEOUT: Duration = MAX_PATIENCE.saturating_add(Duration::from_secs(2));
 const SLICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Without the cells at hand, each condition of a slice is taken to leave this fraction of them.
 const CONDITION_DIVISOR: u64 = 16;
@@ -99,6 +101,13 @@ impl Upkeep {
         self.standing.borrow().clone()
     }
 
+    fn stand(&self, standing: RollupStanding) {
+        if !matches!(standing, RollupStanding::Awaited(None) | RollupStanding::Building) {
+            self.feeds.include(self.recipe.definition.table, &self.recipe.definition.columns);
+        }
+        self.standing.send_replace(standing);
+    }
+
     fn size_of(&self, versions: &RollupVersions) -> RollupSize {
         let cells = versions.newest();
         let changes_per_second = self.demand.lock().changes_per_second(Instant::now());
@@ -135,7 +144,7 @@ impl Upkeep {
 
     /// Returns `None` if the query must scan.
     pub async fn slice(&self, table: TableAt, request: &SliceRequest) -> Result<Option<Vec<RecordBatch>>> {
-        let found = match self.cells_at(&table).await? {
+        let found = match self.cells_at(&table, request).await? {
             Some(cells) => Some((self.checked(cells.slice(request).await)?, self.sampled_visits(&cells, request))),
             None => self.slice_elsewhere(table, request).await?,
         };
@@ -169,7 +178,9 @@ impl Upkeep {
             holders.iter().filter(|holder| fleet.answers(holder)).map(|holder| (holder, CallPatience::UntilSilent));
         let tries = eager.chain(holders.iter().map(|holder| (holder, CallPatience::UntilLost))).collect_vec();
         for (holder, patience) in tries {
-            match fleet.call(holder, &read, patience, SLICE_TIMEOUT).await {
+            let limit = if patience == CallPatience::UntilSilent { FIRST_SLICE_TIMEOUT } else { SLICE_TIMEOUT };
+            let Ok(reply) = timeout(limit, fleet.call(holder, &read, patience, SLICE_TIMEOUT)).await else { continue };
+            match reply {
                 Ok(SliceReply::Run { run, cells_visited }) => {
                     let layout = &self.recipe.layout;
                     // Its memory counts as the query's.
@@ -184,7 +195,7 @@ impl Upkeep {
     }
 
     pub async fn serve_slice(&self, table: &TableAt, request: &SliceRequest) -> Result<SliceReply> {
-        Ok(match self.cells_at(table).await {
+        Ok(match self.cells_at(table, request).await {
             Ok(Some(cells)) => {
                 let run = cells.slice_run(request).await?.to_bytes();
                 SliceReply::Run { run, cells_visited: self.sampled_visits(&cells, request) }
@@ -207,10 +218,13 @@ impl Upkeep {
     }
 
     /// This node's cells for a reader, or `None` if it holds none.
-    async fn cells_at(&self, table: &TableAt) -> Result<Option<Arc<RollupCells>>> {
+    async fn cells_at(&self, table: &TableAt, request: &SliceRequest) -> Result<Option<Arc<RollupCells>>> {
         let began = Instant::now();
-        let cells = timeout(READ_PATIENCE, self.reach(table)).await;
-        let cells = cells.map_err(|_| Error::retry("the rollup is behind its table"))??;
+        let cells = tokio::select! {
+            biased;
+            cells = self.reach(table) => cells?,
+            () = self.until_scan_is_quicker(table, request) => return Err(Error::retry("the rollup is behind its table")),
+        };
         if cells.is_some() {
             self.demand.lock().note_served_read(began);
             metrics::histogram!("silt_rollup_wait_seconds").record(began.elapsed());

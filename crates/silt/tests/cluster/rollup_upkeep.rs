@@ -112,6 +112,36 @@ async fn only_changed_rows_are_read_and_once_for_all_rollups() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_skips_the_updates_that_leave_its_columns_alone() {
+    let shop = Shop::open(1, &[]).await;
+    for (set, summed) in [("word = 'other'", 800.0), ("amount = amount", 800.0), ("shop = NULL", 1600.0)] {
+        shop.write(&format!("UPDATE sales SET {set} WHERE id <= 400")).await;
+        shop.await_use().await;
+        assert_eq!(shop.total("changed_rows").await, summed, "{set}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_scans_if_that_is_quicker_than_waiting_for_its_rollup() {
+    let no_cache = "--set=cache.memory_bytes=2MiB,cache.disk_bytes=0,cache.copy_bytes=0";
+    let cluster = Cluster::with(&["--query-nodes=1", "--store=emulator", no_cache]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (id BIGINT PRIMARY KEY, day INT, a BIGINT) WITH (tablets = 1)").await;
+    rows_with_retry(&client, "INSERT INTO t SELECT g, 1, g * g FROM generate_series(1, 1100000::bigint) g").await;
+    rows_with_retry(&client, "CHECKPOINT").await;
+    rows(&client, "CREATE MATERIALIZED VIEW v AS SELECT day, sum(a) AS a FROM t GROUP BY 1").await;
+    eventually("the view to be used", async || compare(&client, "v").await.then_some(())).await;
+
+    // The rollup needs the dead rows from the store, but a scan of the second day needs no file.
+    cluster.faults(r#"{"outage": true}"#).await;
+    rows_with_retry(&client, "INSERT INTO t SELECT generate_series(1, 1100000, 55000), 2, 1").await;
+    assert_eq!(rows_with_retry(&client, "SELECT sum(a) FROM t WHERE day = 2").await, ["20"]);
+    assert!(cluster.metric("query-1", "silt_rollup_overtaken_reads_total").await > 0.0);
+    cluster.faults("{}").await;
+    eventually("the view to be used again", async || compare(&client, "v").await.then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_commit_too_large_for_the_feed_is_bridged_without_a_build() {
     let shop = Shop::open(2, &[]).await;
     shop.write("CREATE TABLE wide (id BIGINT PRIMARY KEY) WITH (tablets = 1); INSERT INTO wide VALUES (0)").await;
