@@ -42,6 +42,7 @@ pub use self::node::{LogNode, check_store_features, count_restores, epoch_of, pu
 pub use self::record::{Feed, FilteredFeed, Record, Step};
 pub use self::report::{
     CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, MirrorProgress, Progress, Report, Reports,
+    TabletBacklog,
 };
 pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
-use silt_core::{ClusterTaskId, JobId, Lsn, NodeName, TableId, UnixMillis};
+use silt_core::{ClusterTaskId, JobId, Lsn, NodeName, TableId, TabletId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -29,6 +29,8 @@ pub struct Report {
     pub delta: Option<DeltaReport>,
     /// From a delta node, always.
     pub progress: Option<Progress>,
+    /// From a delta node: the tablets that have lately been given changes faster than they apply them.
+    pub backlogs: Vec<TabletBacklog>,
     /// From a delta node: the store has not answered it for some seconds.
     pub lacks_store: bool,
     /// From a query node, always.
@@ -49,6 +51,7 @@ impl Report {
             mirrors: Vec::new(),
             delta: None,
             progress: None,
+            backlogs: Vec::new(),
             lacks_store: false,
             cache: None,
         }
@@ -105,6 +108,15 @@ impl DeltaUse {
             budgets(saved) != budgets(self) || (saved.applied < checkpoint_lsn && checkpoint_lsn <= self.applied)
         })
     }
+}
+
+/// What one replica of a tablet has yet to apply. A batch counts whole for each tablet that it concerns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TabletBacklog {
+    pub tablet: TabletId,
+    pub queued_bytes: u64,
+    /// How fast it goes while it has a queue.
+    pub bytes_per_second: u64,
 }
 
 /// How far a source has got.

@@ -48,6 +48,8 @@ silt_core::settings! {
         pub intake_bytes: u64 = 512 * MIB,
         /// How long admission control may delay a write before it refuses it.
         pub max_admission_delay: Duration = Duration::from_secs(1),
+        /// Writes to a tablet wait while all its replicas have more than this to apply, which its readers must wait for too.
+        pub max_apply_lag: Duration = Duration::from_millis(100),
         /// A lagging delta node that receives less than this is taken to be broken, and writers are not slowed for it. If
         /// the log overtakes such a node, it puts off its rebuild until the load is lighter or its link is faster.
         pub min_replica_bytes_per_second: u64 = MIB,

@@ -123,6 +123,7 @@ pub struct Mailbox {
 
 struct MailboxState {
     queue: VecDeque<QueuedEvent>,
+    queued_bytes: usize,
     /// The first LSN of the work that a worker has taken off the queue.
     applying: Option<Lsn>,
     /// Whether a worker is running the mailbox or is going to. Whoever sets this must hand the mailbox to the workers.
@@ -170,6 +171,7 @@ impl Mailbox {
     ) -> Arc<Self> {
         let state = MailboxState {
             queue: VecDeque::new(),
+            queued_bytes: 0,
             applying: tablet.is_none().then_some(Lsn::ZERO),
             scheduled: tablet.is_none(),
             listed: false,
@@ -224,6 +226,7 @@ impl Mailbox {
         if matches!(work.event, Event::Depart) {
             state.departed_at = Some(work.lsn);
         }
+        state.queued_bytes += work.event.size_bytes();
         state.queue.push_back(work);
         self.mark_dirty_locked(&mut state);
         if state.scheduled {
@@ -255,8 +258,8 @@ impl Mailbox {
         self.wake(Lsn(u64::MAX))
     }
 
-    /// Applies queued events for one quantum.
-    pub fn run(&self) -> Stop {
+    /// Applies queued events for one quantum, and returns their size too.
+    pub fn run(&self) -> (Stop, usize) {
         let mut spent_bytes = 0;
         let mut works = Vec::new();
         let stop = loop {
@@ -275,7 +278,11 @@ impl Mailbox {
             }
         };
         self.progress.notify_waiters();
-        stop
+        (stop, spent_bytes)
+    }
+
+    pub fn queued_bytes(&self) -> u64 {
+        self.state.lock().queued_bytes as u64
     }
 
     /// Moves into `works` as many writes as the quantum allows, or one event of another kind. If there is nothing to
@@ -311,6 +318,7 @@ impl Mailbox {
             works.last().is_none_or(|last| is_write(last) && is_write(next) && *spent < QUANTUM_BYTES)
         }) {
             *spent += work.event.size_bytes();
+            state.queued_bytes -= work.event.size_bytes();
             if !matches!(work.event, Event::Checkpoint) {
                 state.changed_at = work.lsn;
             }
@@ -415,6 +423,7 @@ impl Mailbox {
             }
             state.failed = Some(error.clone());
             self.mark_dirty_locked(&mut state);
+            state.queued_bytes = 0;
             std::mem::take(&mut state.queue)
         };
         tracing::error!(tablet = %self.id, %error, "giving up a tablet, to rebuild it");

@@ -10,6 +10,7 @@
 //! tablet or a damaged file: rebuild from the last checkpoint, and follow the log from there ([`catch_up`]).
 
 mod accounts;
+mod backlogs;
 mod bitmaps;
 mod catch_up;
 mod damage;
@@ -332,6 +333,7 @@ impl DeltaState {
             // With none, neither checkpoints nor the collection of objects wait for this node.
             progress: (!has_failed).then(|| self.progress(report.applied)),
             delta: has_figures.then_some(report),
+            backlogs: self.workers.backlogs.report(),
             lacks_store: *self.lacks_store.borrow(),
             ..Report::new(Member { state, ..member.clone() })
         }

@@ -19,6 +19,7 @@ use silt_core::Lsn;
 use silt_host::{ByteBudget, Cores};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use super::backlogs::Backlogs;
 use super::mailbox::{Mailbox, Stop};
 
 /// Less work than this is not worth waking another thread for.
@@ -47,6 +48,7 @@ pub struct Workers {
     room_kib: u32,
     /// Workers pass through this before each quantum.
     gate: RwLock<()>,
+    pub backlogs: Backlogs,
 }
 
 impl Workers {
@@ -64,6 +66,7 @@ impl Workers {
             room: Arc::new(Semaphore::new(room_kib as usize)),
             room_kib,
             gate: RwLock::default(),
+            backlogs: Backlogs::default(),
         }
     }
 
@@ -163,7 +166,7 @@ impl Workers {
     fn drain(&self) {
         while let Some(mailbox) = self.next_mailbox() {
             drop(self.gate.read());
-            match mailbox.run() {
+            match self.backlogs.run(&mailbox) {
                 Stop::Idle => {}
                 Stop::Yield => {
                     let mut ready = self.ready.lock();

@@ -2,14 +2,15 @@
 
 use silt_core::catalog::Role;
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, ErrorKind, Lsn, Schema};
-use silt_log::{CommitRequest, Ddl, DeltaReport, LogClient, LogSettings, Outcome, Report, SourcePosition};
+use silt_core::{ColumnType, ErrorKind, Lsn, Schema, TableId};
+use silt_log::{
+    CommitRequest, Ddl, DeltaReport, LogClient, LogSettings, Outcome, Progress, Report, SourcePosition, TabletBacklog,
+};
 
 use crate::harness::*;
 
-async fn report_delta(client: &LogClient, used_bytes: u64) {
-    let applied = client.snapshot().await.unwrap().lsn;
-    let delta = DeltaReport {
+fn delta_report(applied: Lsn, used_bytes: u64) -> DeltaReport {
+    DeltaReport {
         applied,
         budget_bytes: 1_000_000,
         used_bytes,
@@ -17,7 +18,11 @@ async fn report_delta(client: &LogClient, used_bytes: u64) {
         unspillable_bytes: 0,
         unspillable_budget_bytes: u64::MAX,
         job_memory_bytes: u64::MAX,
-    };
+    }
+}
+
+async fn report_delta(client: &LogClient, used_bytes: u64) {
+    let delta = delta_report(client.snapshot().await.unwrap().lsn, used_bytes);
     client
         .heartbeat(Report { delta: Some(delta), ..Report::new(member("delta", Role::Delta, "delta")) })
         .await
@@ -121,4 +126,47 @@ async fn the_budget_of_a_delta_node_holds_under_a_leader_that_has_never_heard_fr
     cluster.kill(leader);
     cluster.roles().await;
     assert_eq!(client.commit(upsert(TABLE, 0..5000)).await.unwrap_err().kind, ErrorKind::OverBudget);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_is_behind_paces_its_own_large_writes_and_no_others() {
+    let (_cluster, client) = Cluster::start(7, LogSettings::default()).await;
+    report_delta(&client, 0).await;
+    let create = Ddl::create_table("behind", Schema::new(&[("k", ColumnType::BigInt)], 1), 1);
+    client.commit(CommitRequest::of([create.into()])).await.unwrap();
+    let behind = TableId(3);
+    let tablet = *client.snapshot().await.unwrap().catalog.tables[&behind].tablets.values().next().unwrap();
+    let report = || {
+        let lsn = client.latest().lsn;
+        let budget_bytes = u64::MAX;
+        Report {
+            delta: Some(DeltaReport { budget_bytes, ..delta_report(lsn, 0) }),
+            progress: Some(Progress {
+                needs_after: lsn,
+                read_through: lsn,
+                is_resting: false,
+                received_bytes: 0,
+                budget_bytes,
+            }),
+            backlogs: vec![TabletBacklog { tablet, queued_bytes: 1 << 30, bytes_per_second: 1 << 20 }],
+            ..Report::new(member("delta", Role::Delta, "delta"))
+        }
+    };
+    let commits_in_a_second = async |table, rows| {
+        let (began, mut commits) = (tokio::time::Instant::now(), 0);
+        while began.elapsed() < secs(1) {
+            client.heartbeat(report()).await.unwrap();
+            client.commit(upsert(table, 0..rows)).await.unwrap();
+            commits += 1;
+        }
+        commits
+    };
+    let (paced, few_rows, neighbour) = tokio::join!(
+        commits_in_a_second(behind, 4000),
+        commits_in_a_second(behind, 2),
+        commits_in_a_second(TABLE, 4000)
+    );
+    let at_half_speed = (1 << 19) / batch(behind, 0..4000).size_bytes();
+    assert!((at_half_speed - 1..=at_half_speed + 2).contains(&paced), "{paced} against {at_half_speed}");
+    assert!(few_rows.min(neighbour) > 3 * paced, "{paced}, {few_rows} and {neighbour}");
 }

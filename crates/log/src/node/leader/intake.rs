@@ -1,10 +1,11 @@
 //! Proposal intake: the leader decides when each proposal enters the log.
 //!
-//! A write passes three checks, in this order:
+//! A write passes four checks, in this order:
 //!
 //! 1. [`flow_control`](super::flow_control) throttles it while a delta node is falling behind.
 //! 2. [`admission`](super::admission) slows or refuses it while the delta or the log is near its budget.
-//! 3. [`lock_queue`](super::lock_queue) makes it wait while one of its keys or tables is locked.
+//! 3. [`pacing`](super::pacing) makes it wait while the replicas of one of its tablets have much to apply.
+//! 4. [`lock_queue`](super::lock_queue) makes it wait while one of its keys or tables is locked.
 //!
 //! The command that begins a checkpoint waits for the open stagings to end, and keeps new ones out meanwhile. Other
 //! maintenance never waits. Nor does a proposal that is in doubt, because an earlier copy of it may have committed. No
@@ -25,6 +26,7 @@ use super::LeaderContext;
 use super::admission::{Admission, BudgetUse, HEAVY_TABLE_FRACTION, Pressure, SLOW_HEAVY_FROM, WriteCost, WriteQueue};
 use super::flow_control::WriteWeight;
 use super::lock_queue::{LockQueue, LockTicket, TableKeys};
+use super::pacing::PacedBatch;
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{Command, Commit, Proposal, Reply, StagingPiece};
 use crate::state_machine::Tenure;
@@ -173,6 +175,17 @@ impl LeaderContext {
             return Ok(Proposed::Later);
         };
 
+        let (pacing, batches) = (&self.leadership.pacing, self.paced_batches(commits));
+        if in_doubt || lock.is_some() {
+            pacing.charge(&batches);
+        } else if let Err(held) = pacing.try_pass(&batches) {
+            if options.grouped {
+                return Ok(Proposed::Blocked(held.table.map_or(tables, |table| vec![table])));
+            } else if timeout(self.max_delay(), pacing.wait(&batches, held)).await.is_err() {
+                return Ok(Proposed::Later);
+            }
+        }
+
         let keys = commits.iter().flat_map(|commit| self.keys_written(commit));
         let ticket = self.leadership.intake.lock_queue.write(keys.collect());
         if lock.is_none() && !in_doubt && ticket.is_blocked() {
@@ -189,6 +202,22 @@ impl LeaderContext {
             return Ok(late);
         }
         self.append_with(proposal, options.commit_delay, undecided).await.map(Proposed::Decided)
+    }
+
+    fn paced_batches<'a>(&self, commits: &'a [Commit]) -> Vec<PacedBatch<'a>> {
+        let carried = commits.iter().flat_map(Commit::batch_headers).map(|batch| PacedBatch {
+            table: batch.table,
+            hashes: Some(&batch.hashes),
+            size_bytes: batch.size_bytes(),
+            feed_bytes: batch.cost_bytes(),
+        });
+        let staged = commits.iter().flat_map(Commit::stagings).filter_map(|id| {
+            let applied = self.node.applier.applied();
+            let staging = applied.state().stagings().get(&id)?;
+            let size_bytes = u64::from(staging.pieces) * self.node.settings.proposal_bytes as u64;
+            Some(PacedBatch { table: staging.table, hashes: None, size_bytes, feed_bytes: 0 })
+        });
+        carried.chain(staged).collect()
     }
 
     /// What a commit must wait for, if it is locked.

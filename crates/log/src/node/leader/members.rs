@@ -91,7 +91,7 @@ impl Members {
         move |name| !any_serving || self.indispensable.contains(name) || self.serves(name, down_after)
     }
 
-    fn serves(&self, name: &NodeName, down_after: Duration) -> bool {
+    pub fn serves(&self, name: &NodeName, down_after: Duration) -> bool {
         self.heard.get(name).is_some_and(|heard| is_serving(heard, down_after))
     }
 

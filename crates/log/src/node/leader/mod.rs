@@ -5,7 +5,7 @@
 //! answer.
 //!
 //! Proposals come in through [`intake`], snapshots are confirmed in [`reads`], and heartbeats are kept in [`members`].
-//! [`flow_control`] keeps writers from outrunning a delta node, and [`undecided`] from overtaking a commit in doubt.
+//! [`flow_control`] and [`pacing`] keep writers from outrunning the delta nodes, and [`undecided`] from overtaking a commit in doubt.
 
 mod admission;
 mod flow_control;
@@ -13,6 +13,7 @@ mod intake;
 mod lock_queue;
 mod members;
 mod moves;
+mod pacing;
 mod reads;
 mod undecided;
 
@@ -34,6 +35,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::flow_control::{FlowControl, ReplicaLag};
 use self::intake::Intake;
 use self::members::Members;
+use self::pacing::{FeedPosition, Pacing};
 use self::reads::Rounds;
 use self::undecided::{Undecided, UndecidedCommits};
 use super::raft::{Append, Stamped};
@@ -55,6 +57,7 @@ pub(super) struct Leadership {
     reads: Rounds,
     members: Mutex<Members>,
     flow: Mutex<FlowControl>,
+    pacing: Pacing,
     staging_leases: Mutex<BTreeMap<StagingId, Instant>>,
     intake: Intake,
     undecided: UndecidedCommits,
@@ -70,6 +73,7 @@ impl Leadership {
             reads: Rounds::default(),
             members: Mutex::new(Members::new()),
             flow: Mutex::new(FlowControl::new()),
+            pacing: Pacing::default(),
             staging_leases: Mutex::default(),
             intake: Intake::new(),
             undecided: UndecidedCommits::default(),
@@ -279,6 +283,7 @@ impl LeaderContext {
                 }
             };
             self.leadership.flow.lock().hear(&member.name, progress, position, &self.node.settings);
+            self.pace_by(&report, position);
         }
         let known = self.node.applier.applied().state().catalog().members.get(&member.name).cloned();
         // A query node's last heartbeat can arrive after its request to be removed, and must not bring it back.
@@ -295,6 +300,15 @@ impl LeaderContext {
             Some(usage) => self.maintain(Maintenance::SaveDeltaUse { name, usage }).await,
             None => Ok(()),
         }
+    }
+
+    fn pace_by(&self, report: &Report, ReplicaLag { lag_bytes, written_bytes, .. }: ReplicaLag) {
+        let catalog = self.node.applier.applied().state().catalog().clone();
+        let feed = FeedPosition { read_bytes: written_bytes - lag_bytes, unread_bytes: lag_bytes };
+        let settings = &self.node.settings;
+        let members = self.leadership.members.lock();
+        let serves = |node: &NodeName| members.serves(node, settings.down_after);
+        self.leadership.pacing.hear((&report.member.name, &report.backlogs, feed), &catalog, serves, settings);
     }
 
     fn is_worth_saving(&self, name: &NodeName, usage: &DeltaUse) -> bool {
