@@ -50,8 +50,16 @@ async fn main() -> Result<()> {
     println!("generated");
 
     let (role, state) = (Role::Delta, MemberState::Up);
-    let member =
-        Member { name: "delta".into(), role, state, rpc: String::new(), http: String::new(), sql: None, zone: None };
+    let member = Member {
+        name: "delta".into(),
+        role,
+        state,
+        rpc: String::new(),
+        http: String::new(),
+        sql: None,
+        zone: None,
+        pool: <_>::default(),
+    };
     let log = Paced { records, rate, began: Instant::now() };
     let (node, running) = DeltaNode::start(&host, store, log, member, DeltaSettings::default(), &mut host.rpc.routes());
     tokio::spawn(running);

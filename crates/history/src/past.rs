@@ -44,9 +44,9 @@ pub struct PastView {
 
 impl PastView {
     pub fn new(role: RoleId, then: &Catalog, now: &Catalog) -> Self {
-        let Catalog { members, rosters, history, .. } = now.clone();
+        let Catalog { members, rosters, other_pools, history, .. } = now.clone();
         let mut view = Self {
-            catalog: Catalog { members, rosters, history, ..with_role(role, then, now) },
+            catalog: Catalog { members, rosters, other_pools, history, ..with_role(role, then, now) },
             refusals: BTreeMap::new(),
         };
         for table in then.tables.values() {

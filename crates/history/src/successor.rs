@@ -27,8 +27,7 @@ pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpo
     catalog
         .history
         .apply(checkpoint.lsn, &HistoryEdit::Keep { checkpoint: checkpoint.clone(), taken, next: catalog.next });
-    let Catalog { rosters, pins, open_checkpoint, line, unwitnessed_marks, objectors, retired, .. } =
-        Catalog::new(epoch);
+    let Catalog { pins, open_checkpoint, line, unwitnessed_marks, objectors, retired, .. } = Catalog::new(epoch);
     // A tablet's replicas must be members. New nodes take their names, or are given their tablets.
     let replicas = catalog.members_with(Role::Delta).map(|it| (it.name.clone(), Arc::new(it.without_address())));
     *catalog = Catalog {
@@ -37,7 +36,6 @@ pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpo
         checkpoint: Some(checkpoint),
         members: replicas.collect(),
         tables: catalog.tables.values().map(|table| (table.id, Arc::new(with_values_skipped(table)))).collect(),
-        rosters,
         pins,
         open_checkpoint,
         line,
@@ -45,7 +43,7 @@ pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpo
         objectors,
         // The old log may have deleted some of them. The sweep finds the rest.
         retired,
-        ..catalog.clone()
+        ..catalog.without_rosters()
     };
 }
 

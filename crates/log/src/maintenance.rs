@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{
-    AutoRollupEdit, BulkLoad, Checkpoint, Edit, File, FoldScope, HeatMap, Job, JobOutput, Member, Rosters, TableCopy,
-    TaskClaim,
+    AutoRollupEdit, BulkLoad, Checkpoint, Edit, File, FoldScope, HeatMap, Job, JobOutput, Member, PoolEdit, PoolName,
+    Rosters, TableCopy, TaskClaim,
 };
 use silt_core::{ClusterTaskId, FileId, ForeignKeys, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
@@ -72,9 +72,8 @@ pub enum Maintenance {
     },
     SetFolding(bool),
     AbortStaging(StagingId),
-    /// Replaces the rosters. It is refused unless their version is the one after the catalog's.
+    /// This and the next are for the default pool, in entries from before [`Self::Pool`].
     SetRosters(Arc<Rosters>),
-    /// Adds the scans that one query node has recorded to the heat map.
     AddHeat(HeatMap),
     /// Drops these temporary schemas and their tables, because their sessions are over. Other names are passed over.
     DropTemporarySchemas(Vec<String>),
@@ -113,6 +112,7 @@ pub enum Maintenance {
     History(HistoryCommand),
     /// Makes, renews or drops one of Silt's own rollups. It does nothing if another node was first.
     AutoRollup(AutoRollupEdit),
+    Pool(PoolName, PoolEdit),
 }
 
 /// A change to what is [kept of the past](silt_core::catalog::KeptHistory).
@@ -206,6 +206,7 @@ impl Maintenance {
             PutMember(_)
                 | RemoveMember { .. }
                 | SetRosters(_)
+                | Pool(..)
                 | BeginCheckpoint
                 | FinishCheckpoint(_)
                 | RaiseHorizon { .. }

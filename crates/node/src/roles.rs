@@ -126,7 +126,8 @@ impl Node {
 
     pub async fn open_reader(&self, log: LogClient, cache_folder: &Path) -> TableReader {
         let (store, delta) = (self.store.clone(), self.delta_client());
-        TableReader::open(&self.host, store, log, delta, cache_folder, self.settings.cache).await
+        let reader = TableReader::open(&self.host, store, log, delta, cache_folder, self.settings.cache).await;
+        reader.in_pool(self.member.pool.clone())
     }
 
     pub fn start_query(

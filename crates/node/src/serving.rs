@@ -143,7 +143,7 @@ impl RunningNode {
         let (probe, catalogs) = (member.clone(), log.watch());
         self.vitals.follow(move || {
             let (me, catalog) = (probe(), catalogs.borrow().clone());
-            NodeStatus { group: catalog.rosters.duty_of(&me.name), ..catalog.shown_state(&me).into() }
+            NodeStatus { group: catalog.pool(&me.pool).rosters.duty_of(&me.name), ..catalog.shown_state(&me).into() }
         });
         let Settings { postgres, rosters, .. } = self.node.settings.clone();
         if let Some(password) = &self.credentials.first_password {

@@ -161,5 +161,6 @@ pub fn member(name: &str, role: Role) -> Member {
         http: String::new(),
         sql: None,
         zone: None,
+        pool: <_>::default(),
     }
 }

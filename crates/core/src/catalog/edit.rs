@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Annotations, AutoRollupEdit, Catalog, Checkpoint, ClusterTaskEdit, Departure, File, FoldScope, HeatMap,
-    HistoryEdit, Job, JobOutput, Load, Member, Namespace, Pin, Relation, Retired, Rosters, SourceEdit, Split, Table,
-    Tablet, UnusedSequence, View,
+    HistoryEdit, Job, JobOutput, Load, Member, Namespace, Pin, PoolEdit, PoolName, Relation, Retired, Rosters,
+    SourceEdit, Split, Table, Tablet, UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -170,6 +170,11 @@ pub enum Edit {
     ExchangeNames(TableId, TableId),
     History(HistoryEdit),
     AutoRollup(AutoRollupEdit),
+    Pool {
+        name: PoolName,
+        edit: PoolEdit,
+        now: UnixMillis,
+    },
 }
 
 impl Catalog {
@@ -214,7 +219,7 @@ impl Catalog {
                 self.move_details(&name, None);
                 let before = self.tables.remove(table);
                 self.follow_lenders(*table, before.as_deref());
-                self.heat.tables.remove(table);
+                self.forget_heat(*table);
                 self.auto_rollups.drop_table(*table);
             }
             Edit::NoteRekeying { table } => Arc::make_mut(&mut self.tables[table]).rekeyed_at = lsn,
@@ -341,7 +346,7 @@ impl Catalog {
             Edit::History(edit) => {
                 if let HistoryEdit::NoteVacuum(table) = edit {
                     // The bounds of its scans may be values of the erased rows.
-                    self.heat.tables.remove(table);
+                    self.forget_heat(*table);
                 }
                 self.history.apply(lsn, edit);
             }
@@ -349,6 +354,7 @@ impl Catalog {
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
             Edit::AutoRollup(edit) => self.auto_rollups.apply(edit),
+            Edit::Pool { name, edit, now } => self.edit_pool(name, edit, *now),
             Edit::AddHeat { recorded, now } => self.heat.add(recorded, *now),
         }
     }

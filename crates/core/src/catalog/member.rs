@@ -1,8 +1,14 @@
 //! The nodes of a cluster, as the log last heard of them. This steers traffic; no answer depends on it.
 
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::NodeName;
+
+const DEFAULT_POOL: &str = "default";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -35,7 +41,14 @@ pub struct Member {
     /// Nodes of one zone may fail together. A node with none is taken to fail alone.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub zone: Option<String>,
+    /// It means something only for a query node.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub pool: PoolName,
 }
+
+/// The name of a [pool](super::Pool).
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PoolName(Arc<str>);
 
 impl Member {
     /// Every connection to this address is refused.
@@ -66,5 +79,38 @@ impl MemberState {
             Self::Draining => "draining",
             Self::Down => "down",
         }
+    }
+}
+
+impl PoolName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn is_default(&self) -> bool {
+        self.as_str() == DEFAULT_POOL
+    }
+}
+
+impl Default for PoolName {
+    fn default() -> Self {
+        Self(DEFAULT_POOL.into())
+    }
+}
+
+/// A local cluster names its nodes and their folders after their pool, so only plain names are taken.
+impl FromStr for PoolName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_plain = text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-'));
+        let name = (is_plain && (1..=32).contains(&text.len())).then(|| Self(text.into()));
+        name.ok_or("expected 1 to 32 small letters, digits, hyphens or underscores, such as etl")
+    }
+}
+
+impl fmt::Display for PoolName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
     }
 }

@@ -17,6 +17,7 @@ mod history;
 mod load;
 mod member;
 mod namespace;
+mod pool;
 mod relation;
 mod roster;
 mod rules;
@@ -41,8 +42,9 @@ pub use self::file_columns::{ColumnStats, FileColumns};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
 pub use self::history::{HistoryEdit, KeptCheckpoint, KeptHistory, LogTime, SnapshotName};
 pub use self::load::{BulkLoad, Load, TableCopy};
-pub use self::member::{Member, MemberState, Role};
+pub use self::member::{Member, MemberState, PoolName, Role};
 pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
+pub use self::pool::{Pool, PoolEdit, PoolState};
 pub use self::relation::{Annotations, OnCommit, View};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
@@ -82,8 +84,11 @@ pub struct Catalog {
     pub loads: OrdMap<JobId, Arc<Load>>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub members: OrdMap<NodeName, Arc<Member>>,
+    /// Those of the default pool. Any pool's are read through [`Self::pool`].
     #[serde(deserialize_with = "crate::version::since::<3, _, _>")]
     pub rosters: Arc<Rosters>,
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<16, _, _, _>")]
+    pub other_pools: OrdMap<PoolName, PoolState>,
     #[serde(deserialize_with = "crate::version::since::<5, _, _>")]
     pub access: Arc<Access>,
     #[serde(deserialize_with = "crate::version::since::<13, _, _>")]
@@ -112,6 +117,7 @@ pub struct Catalog {
     /// Whether the scheduler may start folds.
     pub folding: bool,
     pub next: NextIds,
+    /// That of the default pool.
     #[serde(deserialize_with = "crate::version::since::<4, _, _>")]
     pub heat: HeatMap,
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
@@ -250,6 +256,7 @@ impl Catalog {
             loads: OrdMap::new(),
             members: OrdMap::new(),
             rosters: Arc::default(),
+            other_pools: OrdMap::new(),
             access: Arc::default(),
             dropped: DroppedObjects::default(),
             horizon: Lsn::ZERO,
@@ -326,7 +333,7 @@ impl Catalog {
 
     /// A node's state as users see it. A query node that has loaded its share is still starting until it is given work.
     pub fn shown_state(&self, member: &Member) -> MemberState {
-        let is_waiting = member.role == Role::Query && !self.rosters.serves(&member.name);
+        let is_waiting = member.role == Role::Query && !self.pool(&member.pool).rosters.serves(&member.name);
         let is_waiting = is_waiting || self.twin_of(member).is_some();
         if member.state == MemberState::Up && is_waiting { MemberState::Starting } else { member.state }
     }

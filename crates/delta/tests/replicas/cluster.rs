@@ -178,5 +178,14 @@ impl Cluster {
 
 pub fn member(name: &str) -> Member {
     let (role, state) = (Role::Delta, MemberState::Up);
-    Member { name: name.into(), role, state, rpc: name.into(), http: String::new(), sql: None, zone: None }
+    Member {
+        name: name.into(),
+        role,
+        state,
+        rpc: name.into(),
+        http: String::new(),
+        sql: None,
+        zone: None,
+        pool: <_>::default(),
+    }
 }

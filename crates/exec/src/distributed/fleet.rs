@@ -1,4 +1,4 @@
-//! The fleet as one query node sees it: where blocks are cached, and which of its peers answer.
+//! The fleet as one query node sees it: where its pool caches blocks, and which of its peers answer.
 //!
 //! Queries and the upkeep of rollups share it, so what either learns of a lost node spares the other a wait.
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::catalog::{Catalog, Member, MemberState};
 use silt_core::{Error, Result};
 use silt_host::Rpc;
 use silt_host::rpc::{CallError, Request, Routes};
@@ -65,15 +65,17 @@ impl Fleet {
     /// to be [elsewhere](stages::is_misplaced) than the catalog says.
     pub(super) fn placement(&self) -> Arc<Placement> {
         let catalog = self.0.reader.latest_catalog();
+        let pool = catalog.pool(&self.0.me.pool);
         let mut placement = match &mut *self.0.placement.lock() {
             Some((old, placement))
-                if old.members.ptr_eq(&catalog.members) && old.rosters.version == catalog.rosters.version =>
+                if old.members.ptr_eq(&catalog.members)
+                    && old.pool(pool.name).rosters.version == pool.rosters.version =>
             {
                 placement.clone()
             }
             last => {
-                let misplaced = catalog.members_with(Role::Query).filter(|it| stages::is_misplaced(it, &self.0.me));
-                let placement = misplaced.fold(Placement::new(&catalog), |rest, member| rest.without(&member.name));
+                let misplaced = pool.members().filter(|it| stages::is_misplaced(it, &self.0.me));
+                let placement = misplaced.fold(Placement::new(pool), |rest, member| rest.without(&member.name));
                 last.insert((catalog.clone(), Arc::new(placement))).1.clone()
             }
         };

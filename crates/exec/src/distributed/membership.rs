@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use silt_core::catalog::{Catalog, MemberState, Role, Roster};
+use silt_core::catalog::{Catalog, MemberState, Roster};
 use silt_host::watch;
 use silt_log::CacheReport;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -32,6 +32,7 @@ impl Distribution {
         loop {
             let catalog = catalogs.borrow_and_update().clone();
             let listed = self.own_rosters(&catalog);
+            let version = self.pool(&catalog).rosters.version;
             if !listed.iter().all(|roster| loaded.iter().any(|old| old.covers(roster))) {
                 let deadline = *deadline.get_or_insert_with(|| Instant::now() + load_timeout);
                 tokio::select! {
@@ -42,15 +43,15 @@ impl Distribution {
                 }
             }
             if !listed.is_empty() {
-                self.0.loaded_version.store(catalog.rosters.version, Ordering::Relaxed);
+                self.0.loaded_version.store(version, Ordering::Relaxed);
             }
             (loaded, deadline) = (listed, None);
-            until(&mut catalogs, |now| now.rosters.version != catalog.rosters.version).await;
+            until(&mut catalogs, |now| self.pool(now).rosters.version != version).await;
         }
     }
 
     fn own_rosters(&self, catalog: &Catalog) -> Vec<Roster> {
-        catalog.rosters.listing(&self.0.me.name).cloned().collect()
+        self.pool(catalog).rosters.listing(&self.0.me.name).cloned().collect()
     }
 
     /// Whether this node has loaded a share since it started.
@@ -63,14 +64,14 @@ impl Distribution {
         CacheReport { memory_bytes, working_set_bytes: self.working_set_bytes(), loaded }
     }
 
-    /// Waits until no roster routes queries to this node, or no other node is left to take its work. The node must be
+    /// Waits until no roster routes queries to this node, or no other node of its pool is left to take its work. The node must be
     /// reporting that it is draining. It gives up after `leave_timeout`.
     pub async fn hand_over(&self, leave_timeout: Duration) {
         let node = &self.0;
         let is_needed = |catalog: &Catalog| {
-            let others = catalog.members_with(Role::Query).filter(|member| member.name != node.me.name);
+            let others = self.pool(catalog).members().filter(|member| member.name != node.me.name);
             let mut states = others.map(|member| member.state);
-            catalog.rosters.serves(&node.me.name)
+            self.pool(catalog).rosters.serves(&node.me.name)
                 && states.any(|state| matches!(state, MemberState::Starting | MemberState::Up))
         };
         let handed_over = async {

@@ -56,7 +56,7 @@ use datafusion_distributed::{
 use futures::future::BoxFuture;
 use http::HeaderMap;
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::catalog::{Catalog, Member, MemberState, Pool, Role};
 use silt_core::{NodeName, Result};
 use silt_host::Host;
 use silt_host::rpc::Routes;
@@ -229,6 +229,10 @@ impl Distribution {
         }
         let (router, load) = self.0.balancer.route(&placement, rows, || self.0.host.random.next_u64());
         (router, Some(load))
+    }
+
+    fn pool<'a>(&'a self, catalog: &'a Catalog) -> Pool<'a> {
+        catalog.pool(&self.0.me.pool)
     }
 
     fn placement(&self) -> Arc<Placement> {

@@ -1,4 +1,4 @@
-//! Where each block is cached, as the catalog's [rosters](silt_core::catalog::Rosters) say. This is a pure value.
+//! Where each block is cached, as a pool's [rosters](silt_core::catalog::Rosters) say. This is a pure value.
 //!
 //! A query runs in one replica group, and follows that group's serving roster. A node that is down, or that this node
 //! cannot reach, is *absent*. It keeps its place in the roster, so no other node's stripes move, and its own go to a
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use silt_core::NodeName;
-use silt_core::catalog::{Catalog, Member, MemberState, Role, Roster};
+use silt_core::catalog::{Member, MemberState, Pool, Roster};
 use silt_scan::reader::Part;
 
 use super::routing::{Owners, Router};
@@ -51,11 +51,11 @@ pub struct Share {
 }
 
 impl Placement {
-    pub fn new(catalog: &Catalog) -> Self {
+    pub fn new(pool: Pool<'_>) -> Self {
         let group_of = |number, roster: &Roster, is_present: &dyn Fn(MemberState) -> bool| {
-            let members = roster.nodes.iter().filter_map(|name| catalog.members.get(name));
-            let present = members.filter(|member| member.role == Role::Query && is_present(member.state));
-            let owners = Arc::new(Owners::new(roster, catalog));
+            let members = roster.nodes.iter().filter_map(|name| pool.member(name));
+            let present = members.filter(|member| is_present(member.state));
+            let owners = Arc::new(Owners::new(roster, pool.catalog));
             let preferred = Vec::from_iter(owners.has_holders_apart().then(|| owners.clone()));
             ServingGroup {
                 number,
@@ -65,7 +65,7 @@ impl Placement {
             }
         };
         let serving = |is_present: &dyn Fn(MemberState) -> bool| {
-            catalog.rosters.groups.iter().map(|group| group_of(group.number, &group.serving, is_present)).collect_vec()
+            pool.rosters.groups.iter().map(|group| group_of(group.number, &group.serving, is_present)).collect_vec()
         };
         // A node that has restarted is cold, so a standby does its work while it loads. Without a standby it does that
         // work itself, because any other node would fetch the same blocks only to drop them again.
@@ -74,7 +74,7 @@ impl Placement {
             groups = serving(&|state| state != MemberState::Down);
         }
         if groups.iter().all(|group| group.size() == 0) {
-            let up = catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up);
+            let up = pool.members().filter(|member| member.state == MemberState::Up);
             let roster = Roster { nodes: up.map(|member| member.name.clone()).collect(), has_second_holders: false };
             groups = vec![group_of(0, &roster, &|_| true)];
         }
@@ -192,8 +192,9 @@ impl ServingGroup {
 impl Share {
     /// What a node should cache, under the serving and the next rosters together. It depends on the rosters and zones, and
     /// not on who is present, so nodes that join together agree on their shares.
-    pub fn of(node: &NodeName, catalog: &Catalog) -> Self {
-        let rosters = catalog.rosters.listing(node).map(|it| (Owners::new(it, catalog), copies(it.has_second_holders)));
+    pub fn of(node: &NodeName, pool: Pool<'_>) -> Self {
+        let rosters =
+            pool.rosters.listing(node).map(|it| (Owners::new(it, pool.catalog), copies(it.has_second_holders)));
         Self { node: node.clone(), rosters: rosters.collect() }
     }
 

@@ -278,7 +278,16 @@ mod tests {
     fn router(numbers: impl IntoIterator<Item = u32>) -> Router {
         Router::new(numbers.into_iter().map(|number| {
             let (name, rpc, http) = (format!("query-{number}").as_str().into(), String::new(), String::new());
-            Arc::new(Member { name, role: Role::Query, state: MemberState::Up, rpc, http, sql: None, zone: None })
+            Arc::new(Member {
+                name,
+                role: Role::Query,
+                state: MemberState::Up,
+                rpc,
+                http,
+                sql: None,
+                zone: None,
+                pool: <_>::default(),
+            })
         }))
     }
 

@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, File, Job, Member, MemberState, Role};
+use silt_core::catalog::{Catalog, File, Job, Member, MemberState, Pool};
 use silt_core::{JobId, NodeName, PartId, Result};
 use silt_host::{Flight, WeakFlight};
 use silt_log::WarmOutput;
@@ -64,7 +64,7 @@ impl Drop for ShareLoad<'_> {
     }
 }
 
-/// The holders of each block under every roster of one catalog, both serving and next.
+/// The holders of each block under every roster of one pool, both serving and next.
 struct RosterHolders {
     share: Share,
     /// Each roster, and how many of its nodes hold each block.
@@ -73,12 +73,14 @@ struct RosterHolders {
 }
 
 impl RosterHolders {
-    fn new(catalog: &Catalog, node: &NodeName) -> Self {
-        let rosters = catalog.rosters.groups.iter().flat_map(|group| [&group.serving, group.latest()]).dedup();
-        let running = catalog.members_with(Role::Query).filter(|member| member.state != MemberState::Down);
+    fn new(pool: Pool<'_>, node: &NodeName) -> Self {
+        let rosters = pool.rosters.groups.iter().flat_map(|group| [&group.serving, group.latest()]).dedup();
+        let running = pool.members().filter(|member| member.state != MemberState::Down);
         Self {
-            share: Share::of(node, catalog),
-            rosters: rosters.map(|it| (Owners::new(it, catalog), 1 + usize::from(it.has_second_holders))).collect(),
+            share: Share::of(node, pool),
+            rosters: rosters
+                .map(|it| (Owners::new(it, pool.catalog), 1 + usize::from(it.has_second_holders)))
+                .collect(),
             running: running.map(|member| (member.name.clone(), member.clone())).collect(),
         }
     }
@@ -105,7 +107,7 @@ impl Distribution {
     pub(super) async fn load_share(&self, catalog: &Catalog) {
         let Warming { loader, share_loads, .. } = &self.0.warming;
         let _load = ShareLoad::begin(share_loads);
-        let holders = RosterHolders::new(catalog, &self.0.me.name);
+        let holders = RosterHolders::new(self.pool(catalog), &self.0.me.name);
         let began = Instant::now();
         let load = async || {
             // The second pass finds the files that were swapped in during the first. Chunks go last, since they live for
@@ -131,7 +133,7 @@ impl Distribution {
             tokio::select! {
                 never = self.follow_jobs() => never,
                 never = self.keep_topping_up() => never,
-                never = self.0.warming.loader.keep_copies(|catalog| owned_files(catalog, &self.0.me.name)) => never,
+                never = self.0.warming.loader.keep_copies(|catalog| owned_files(self.pool(catalog), &self.0.me.name)) => never,
                 never = self.0.reader.publish_heat() => never,
             }
         })
@@ -145,12 +147,11 @@ impl Distribution {
             sleep(loader.settings.top_up_interval).await;
             let catalog = self.0.reader.latest_catalog();
             let state = catalog.members.get(&self.0.me.name).map(|me| me.state);
-            if !matches!(state, Some(MemberState::Up | MemberState::Draining))
-                || !self.0.reader.has_cluster_been_queried()
+            if !matches!(state, Some(MemberState::Up | MemberState::Draining)) || !self.0.reader.has_pool_been_queried()
             {
                 continue;
             }
-            let holders = RosterHolders::new(&catalog, &self.0.me.name);
+            let holders = RosterHolders::new(self.pool(&catalog), &self.0.me.name);
             let top_up = async {
                 // The first estimate of the working set should not wait for its round.
                 if round % TOP_UPS_PER_FULL_ONE == 0 || loader.working_set_bytes() == 0 {
@@ -217,7 +218,7 @@ impl Distribution {
         let job = job.clone();
         let id = job.id;
         let load = Flight::new(async move {
-            let holders = RosterHolders::new(&this.0.reader.latest_catalog(), &this.0.me.name);
+            let holders = RosterHolders::new(this.pool(&this.0.reader.latest_catalog()), &this.0.me.name);
             this.0.warming.loader.load_new_files(&job, &files, &holders).await
         });
         jobs.insert(id, load.downgrade());
@@ -226,9 +227,9 @@ impl Distribution {
 }
 
 /// A test of whether the node owns a file's first block under a roster that is serving, and so should have its copy.
-fn owned_files<'a>(catalog: &Catalog, node: &'a NodeName) -> impl Fn(&Part) -> bool + use<'a> {
-    let serving = catalog.rosters.groups.iter().map(|group| &group.serving).filter(|roster| roster.has(node));
-    let rosters = serving.map(|roster| Owners::new(roster, catalog)).collect_vec();
+fn owned_files<'a>(pool: Pool<'_>, node: &'a NodeName) -> impl Fn(&Part) -> bool + use<'a> {
+    let serving = pool.rosters.groups.iter().map(|group| &group.serving).filter(|roster| roster.has(node));
+    let rosters = serving.map(|roster| Owners::new(roster, pool.catalog)).collect_vec();
     move |part| rosters.iter().any(|owners| owners.holders(part, 0).next() == Some(node))
 }
 

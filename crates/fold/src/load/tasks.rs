@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::catalog::{Catalog, Member, MemberState};
 use silt_core::{Error, ErrorKind, NodeName, Result};
 use silt_host::rpc::Request;
 use silt_host::stall::note_progress;
@@ -174,7 +174,9 @@ impl TableLoader {
             MemberState::Draining => member.name == self.context.name,
             MemberState::Down => false,
         };
-        let candidates = catalog.members_with(Role::Query).filter(is_working);
+        let coordinator = catalog.members.get(&self.context.name);
+        let pool = coordinator.map_or(catalog.default_pool(), |coordinator| catalog.pool(&coordinator.pool));
+        let candidates = pool.members().filter(is_working);
         let chosen = candidates
             .filter(|member| nodes.get(&member.name).is_none_or(has_room))
             .min_by_key(|member| nodes.get(&member.name).map_or((0, 0), |node| (node.failures, node.tasks)))?;

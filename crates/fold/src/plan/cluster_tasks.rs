@@ -1,6 +1,7 @@
 //! Which query node runs each [cluster task](silt_core::catalog::ClusterTask).
 //!
 //! A move interrupts a task, so one stays where it is unless its node is not up, or has well over its share.
+//! Tasks belong to no client, so they run in the default pool, and in the others only while it has no node up.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +9,9 @@ use silt_core::NodeName;
 use silt_core::catalog::{Catalog, MemberState, Role, TaskClaim};
 
 pub fn moves(catalog: &Catalog) -> Vec<(TaskClaim, NodeName)> {
-    let nodes = catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up);
+    let up = || catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up);
+    let has_default_pool = up().any(|member| member.pool.is_default());
+    let nodes = up().filter(|member| member.pool.is_default() || !has_default_pool);
     let mut counts: BTreeMap<&NodeName, usize> = nodes.map(|member| (&member.name, 0)).collect();
     if counts.is_empty() {
         return Vec::new();
@@ -46,6 +49,7 @@ mod tests {
             http: String::new(),
             sql: None,
             zone: None,
+            pool: <_>::default(),
         };
         log.propose(Maintenance::PutMember(member)).0.unwrap();
     }

@@ -243,7 +243,16 @@ mod tests {
         for (name, zone) in [("a", "east"), ("b", "east"), ("c", "east"), ("d", "west")] {
             let (rpc, http, sql) = Default::default();
             let zone = Some(zone.to_owned());
-            let member = Member { name: name.into(), role: Role::Delta, state: MemberState::Up, rpc, http, sql, zone };
+            let member = Member {
+                name: name.into(),
+                role: Role::Delta,
+                state: MemberState::Up,
+                rpc,
+                http,
+                sql,
+                zone,
+                pool: <_>::default(),
+            };
             catalog.members.insert(name.into(), Arc::new(member));
         }
         for up in ["a b c d", "a b c", "a b c d", "a b d"] {

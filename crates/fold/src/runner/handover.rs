@@ -35,7 +35,7 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
     let request = WarmOutput { job: job.clone(), output: output.clone() };
     let needs_output = |member: &&Arc<Member>| match member.state {
         MemberState::Up => true,
-        MemberState::Draining => catalog.rosters.serves(&member.name),
+        MemberState::Draining => catalog.pool(&member.pool).rosters.serves(&member.name),
         MemberState::Starting | MemberState::Down => false,
     };
     let readers = catalog.members_with(Role::Query).filter(needs_output);

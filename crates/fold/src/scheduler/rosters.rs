@@ -1,12 +1,12 @@
-//! Changes the rosters as query nodes come and go.
+//! Changes each pool's rosters as its query nodes come and go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
 use silt_core::Result;
-use silt_core::catalog::{Catalog, MemberState, Role, Rosters};
+use silt_core::catalog::{Catalog, MemberState, Pool, PoolEdit, PoolName, Role, Rosters};
 use silt_log::Maintenance;
 use tokio::time::{Instant, timeout};
 
@@ -20,48 +20,62 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) async fn run(context: &Context, settings: &RosterSettings) {
     let started = Instant::now();
-    let mut planner = RosterPlanner::default();
+    let mut planners = BTreeMap::new();
     let mut catalogs = context.log.watch();
     loop {
         let catalog = catalogs.borrow_and_update().clone();
-        let is_idle = step(context, settings, &mut planner, &catalog, started).await.unwrap_or_else(|error| {
+        let pause = step(context, settings, &mut planners, &catalog, started).await.unwrap_or_else(|error| {
             note_failure("rosters", &error);
-            true
+            IDLE_INTERVAL
         });
         let has_changed = |now: &Arc<Catalog>| {
-            !now.members.ptr_eq(&catalog.members) || now.rosters.version != catalog.rosters.version
+            let has_new_rosters = |pool| now.pool(pool).rosters.version != catalog.pool(pool).rosters.version;
+            !now.members.ptr_eq(&catalog.members) || planners.keys().any(has_new_rosters)
         };
-        timeout(if is_idle { IDLE_INTERVAL } else { BUSY_INTERVAL }, catalogs.wait_for(has_changed)).await.ok();
+        timeout(pause, catalogs.wait_for(has_changed)).await.ok();
     }
 }
 
-/// Returns whether the next step can wait for a change of the catalog.
+/// Plans every pool. Returns how long the next step can wait for a change of the catalog.
 async fn step(
     context: &Context,
     settings: &RosterSettings,
-    planner: &mut RosterPlanner,
+    planners: &mut BTreeMap<PoolName, RosterPlanner>,
     catalog: &Catalog,
     started: Instant,
-) -> Result<bool> {
+) -> Result<Duration> {
     let reports = context.log.reports().await?.members;
-    let reports: BTreeMap<_, _> = reports.into_iter().map(|report| (report.member.name, report.cache)).collect();
-    // A new leader has yet to hear from some nodes, and must not take them for gone.
-    let mut live = catalog.members_with(Role::Query).filter(|member| member.state != MemberState::Down);
-    if !live.all(|member| reports.contains_key(&member.name)) {
-        return Ok(false);
+    let named = catalog.members_with(Role::Query).map(|member| &member.pool);
+    let names = BTreeSet::from_iter(named.chain(catalog.other_pools.keys()).chain([catalog.default_pool().name]));
+    planners.retain(|name, _| names.contains(name));
+    let mut is_idle = true;
+    for pool in names.into_iter().map(|name| catalog.pool(name)).collect_vec() {
+        let own = reports.iter().filter(|report| pool.member(&report.member.name).is_some());
+        let own = BTreeMap::from_iter(own.map(|report| (&report.member.name, report.cache)));
+        // A new leader has yet to hear from some nodes, and must not take them for gone.
+        if pool.members().any(|member| member.state != MemberState::Down && !own.contains_key(&member.name)) {
+            is_idle = false;
+            continue;
+        }
+        let caches = own.into_iter().filter_map(|(name, cache)| Some((name.clone(), cache?))).collect();
+        let planner = planners.entry(pool.name.clone()).or_default();
+        match planner.step(started.elapsed(), pool, &caches, settings) {
+            Some(rosters) => replace(context, pool, rosters).await?,
+            None => is_idle &= planner.is_idle(),
+        }
     }
-    let caches = reports.into_iter().filter_map(|(name, cache)| Some((name, cache?))).collect();
-    let Some(rosters) = planner.step(started.elapsed(), catalog, &caches, settings) else {
-        return Ok(planner.is_idle());
-    };
+    Ok(if is_idle { IDLE_INTERVAL } else { BUSY_INTERVAL })
+}
+
+async fn replace(context: &Context, pool: Pool<'_>, rosters: Rosters) -> Result<()> {
     let groups = describe(&rosters);
-    context.log.propose(Maintenance::SetRosters(Arc::new(rosters))).await?;
+    context.log.propose(Maintenance::Pool(pool.name.clone(), PoolEdit::SetRosters(Arc::new(rosters)))).await?;
     // Otherwise the next step could plan from the rosters that these replace.
-    let is_shown = |now: &Arc<Catalog>| now.rosters.version > catalog.rosters.version;
+    let is_shown = |now: &Arc<Catalog>| now.pool(pool.name).rosters.version > pool.rosters.version;
     timeout(IDLE_INTERVAL, context.log.watch().wait_for(is_shown)).await.ok();
     metrics::counter!("silt_roster_changes_total").increment(1);
-    tracing::info!(groups, "the rosters have changed");
-    Ok(true)
+    tracing::info!(groups, pool = %pool.name, "the rosters have changed");
+    Ok(())
 }
 
 /// The sizes of the groups, as in `8, 0 -> 25`.

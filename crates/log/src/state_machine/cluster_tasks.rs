@@ -53,7 +53,16 @@ mod tests {
             let mut log = StateMachine::new(Epoch(1));
             for (name, role) in [("a", Role::Query), ("b", Role::Query), ("delta", Role::Delta)] {
                 let (state, http) = (MemberState::Up, String::new());
-                let member = Member { name: name.into(), role, state, rpc: name.into(), http, sql: None, zone: None };
+                let member = Member {
+                    name: name.into(),
+                    role,
+                    state,
+                    rpc: name.into(),
+                    http,
+                    sql: None,
+                    zone: None,
+                    pool: <_>::default(),
+                };
                 log.propose(Maintenance::PutMember(member)).0.unwrap();
             }
             let mut script = Self(log);

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use silt_core::catalog::{Catalog, Edit, FoldScope, Job, JobOutput, MemberState, Role, Tablet};
+use silt_core::catalog::{
+    Catalog, Edit, FoldScope, HeatMap, Job, JobOutput, MemberState, Pool, PoolEdit, Role, Rosters, Tablet,
+};
 use silt_core::names::is_temporary_schema;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
@@ -211,11 +213,15 @@ impl StateMachine {
             Maintenance::SetForeignKeys(to) => (catalog.foreign_keys != to).then_some(Edit::SetForeignKeys(to)),
             Maintenance::SetFolding(on) => (catalog.folding != on).then_some(Edit::SetFolding(on)),
             Maintenance::SetRosters(rosters) => {
-                require(rosters.version == catalog.rosters.version + 1, "the rosters have changed meanwhile")?;
-                let is_sound = distinct(rosters.groups.iter().map(|group| group.number))
-                    && rosters.groups.iter().all(|it| distinct(&it.serving.nodes) && distinct(&it.latest().nodes));
-                require(is_sound, "a group or a node is listed twice")?;
+                check_rosters(catalog.default_pool(), &rosters)?;
                 Some(Edit::SetRosters(rosters))
+            }
+            Maintenance::Pool(name, mut edit) => {
+                match &mut edit {
+                    PoolEdit::SetRosters(rosters) => check_rosters(catalog.pool(&name), rosters)?,
+                    PoolEdit::AddHeat(recorded) => forget_dropped_tables(catalog, recorded),
+                }
+                Some(Edit::Pool { name, edit, now: self.now })
             }
             Maintenance::Load(command) => self.load_edit(command)?,
             Maintenance::AutoRollup(edit) => catalog
@@ -223,12 +229,22 @@ impl StateMachine {
                 .allows(&edit, |table| catalog.tables.contains_key(table))
                 .then_some(Edit::AutoRollup(edit)),
             Maintenance::AddHeat(mut recorded) => {
-                recorded.tables =
-                    recorded.tables.into_iter().filter(|(id, _)| catalog.tables.contains_key(id)).collect();
+                forget_dropped_tables(catalog, &mut recorded);
                 Some(Edit::AddHeat { recorded, now: self.now })
             }
         })
     }
+}
+
+fn check_rosters(pool: Pool<'_>, rosters: &Rosters) -> Result<()> {
+    require(rosters.version == pool.rosters.version + 1, "the rosters have changed meanwhile")?;
+    let is_sound = distinct(rosters.groups.iter().map(|group| group.number))
+        && rosters.groups.iter().all(|it| distinct(&it.serving.nodes) && distinct(&it.latest().nodes));
+    require(is_sound, "a group or a node is listed twice")
+}
+
+fn forget_dropped_tables(catalog: &Catalog, heat: &mut HeatMap) {
+    heat.tables = heat.tables.clone().into_iter().filter(|(id, _)| catalog.tables.contains_key(id)).collect();
 }
 
 fn check_output(catalog: &Catalog, job: &Job, output: &JobOutput) -> Result<()> {

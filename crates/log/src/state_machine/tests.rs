@@ -263,6 +263,7 @@ fn new_tablets_go_to_the_two_least_loaded_delta_nodes_that_are_running() {
                 http,
                 sql: None,
                 zone: None,
+                pool: <_>::default(),
             }))
             .unwrap();
     }

@@ -66,6 +66,7 @@ pub fn member(name: &str, role: Role, rpc: &str) -> Member {
         http: String::new(),
         sql: None,
         zone: None,
+        pool: <_>::default(),
     }
 }
 

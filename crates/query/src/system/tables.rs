@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use silt_core::access::{Privileges, RoleId, denied, role_and_source_name};
-use silt_core::catalog::{AutoRollups, Catalog, DatabaseSource, Duty, Tablet};
+use silt_core::catalog::{AutoRollups, Catalog, DatabaseSource, Duty, Role, Tablet};
 use silt_core::{Result, TableId};
 use silt_exec::settings::QuerySettings;
 use silt_rollup::RollupStatus;
@@ -284,7 +284,7 @@ impl RowSource {
         let catalog = self.stored();
         let rows = catalog.members.values().map(|node| {
             let (name, leads) = (node.name.as_str(), leader.as_ref() == Some(&node.name));
-            let (group, duty) = catalog.rosters.duty_of(&node.name).unzip();
+            let (group, duty) = catalog.pool(&node.pool).rosters.duty_of(&node.name).unzip();
             let mut row = row![name, node.role.as_str(), catalog.shown_state(node).as_str(), leads];
             row.extend(row![
                 &*node.rpc,
@@ -292,7 +292,8 @@ impl RowSource {
                 node.sql.as_deref(),
                 group.map(u64::from),
                 duty.map(Duty::as_str),
-                node.zone.as_deref()
+                node.zone.as_deref(),
+                (node.role == Role::Query).then(|| node.pool.as_str())
             ]);
             row
         });

@@ -54,7 +54,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, Table};
+use silt_core::catalog::{Catalog, Pool, PoolName, Table};
 use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId, TabletId};
 use silt_delta::DeltaClient;
 use silt_host::memory::ElasticCache;
@@ -102,6 +102,7 @@ struct ReaderState {
     log: LogClient,
     latest: watch::Receiver<Arc<Catalog>>,
     epoch: Epoch,
+    pool: OnceLock<PoolName>,
     delta: DeltaClient,
     store: Store,
     cores: Cores,
@@ -148,6 +149,7 @@ impl TableReader {
             log,
             latest,
             epoch,
+            pool: OnceLock::new(),
             delta,
             store,
             cores: host.cores.clone(),
@@ -173,6 +175,17 @@ impl TableReader {
             usage: ColumnUsage::default(),
             recorder: HeatRecorder::default(),
         }))
+    }
+
+    /// Says which pool's heat it records and loads, and from which nodes it borrows. Otherwise that is the default one.
+    #[must_use]
+    pub fn in_pool(self, pool: PoolName) -> Self {
+        assert!(self.0.pool.set(pool).is_ok(), "a reader serves one node");
+        self
+    }
+
+    pub fn pool<'a>(&'a self, catalog: &'a Catalog) -> Pool<'a> {
+        self.0.pool.get().map_or(catalog.default_pool(), |name| catalog.pool(name))
     }
 
     /// Takes a snapshot that includes every write acknowledged before this call (I4).

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | the other holders of the blocks | at once |
 //! | the object store | when those lack something, or are slow to answer |
-//! | every other node | when the store is slow too, or unreachable |
+//! | every other node of the pool | when the store is slow too, or unreachable |
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
-use silt_core::catalog::{Member, MemberState, Role};
+use silt_core::catalog::{Member, MemberState};
 use silt_host::rpc::{Lane, Request, Routes};
 use silt_store::Cached;
 use tokio::time::Instant;
@@ -183,7 +183,7 @@ impl TableReader {
     async fn borrow_from_anyone(&self, keys: &[PartCacheKey]) -> Option<Vec<CacheEntry>> {
         tokio::time::sleep(BORROW_AFTER).await;
         let catalog = self.latest_catalog();
-        let mut peers = catalog.members_with(Role::Query).filter(|peer| peer.state == MemberState::Up).collect_vec();
+        let mut peers = self.pool(&catalog).members().filter(|peer| peer.state == MemberState::Up).collect_vec();
         // Start at a random peer, or every node would ask the same few.
         let first = self.0.random.next_u64() as usize % peers.len().max(1);
         peers.rotate_left(first);

@@ -1,4 +1,4 @@
-//! Records the scans that this node coordinates, and adds them to the catalog's [heat map](silt_core::catalog::HeatMap).
+//! Records the scans that this node coordinates, and adds them to its pool's [heat map](silt_core::catalog::HeatMap).
 //!
 //! All nodes see when the map last changed, and each waits until it has been still for a while. So the log takes about
 //! one entry a second while queries read things that the map lacks, and two a minute otherwise, however many nodes there
@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_core::catalog::{Heat, HeatMap, SCAN_HEAT, SortKeyRange};
+use silt_core::catalog::{Heat, HeatMap, PoolEdit, SCAN_HEAT, SortKeyRange};
 use silt_core::{ColumnId, TableId, UnixMillis};
 use silt_log::Maintenance;
 use tokio::sync::Notify;
@@ -47,8 +47,8 @@ impl TableReader {
         }
     }
 
-    /// Whether some node of the cluster has run a query in the last minute or two.
-    pub fn has_cluster_been_queried(&self) -> bool {
+    /// Whether some node of the pool has run a query in the last minute or two.
+    pub fn has_pool_been_queried(&self) -> bool {
         self.heat_still_for() < 3 * USUAL_INTERVAL
     }
 
@@ -58,10 +58,12 @@ impl TableReader {
         loop {
             recorder.has_recorded.notified().await;
             while !recorder.unpublished.lock().tables.is_empty() {
-                let is_news = is_news(&recorder.unpublished.lock(), &self.latest_catalog().heat);
+                let catalog = self.latest_catalog();
+                let pool = self.pool(&catalog);
+                let is_news = is_news(&recorder.unpublished.lock(), pool.heat);
                 if self.heat_still_for() >= if is_news { NEWS_INTERVAL } else { USUAL_INTERVAL } {
-                    let recorded = std::mem::take(&mut *recorder.unpublished.lock());
-                    if let Err(error) = self.0.log.propose(Maintenance::AddHeat(recorded)).await {
+                    let edit = PoolEdit::AddHeat(std::mem::take(&mut *recorder.unpublished.lock()));
+                    if let Err(error) = self.0.log.propose(Maintenance::Pool(pool.name.clone(), edit)).await {
                         tracing::debug!(%error, "dropped some heat");
                     }
                 }
@@ -71,7 +73,7 @@ impl TableReader {
     }
 
     fn heat_still_for(&self) -> Duration {
-        let added_at = self.latest_catalog().heat.added_at;
+        let added_at = self.pool(&self.latest_catalog()).heat.added_at;
         let mut last = self.0.recorder.last_addition.lock();
         last.take_if(|(known, _)| *known != added_at);
         last.get_or_insert((added_at, Instant::now())).1.elapsed()

@@ -19,7 +19,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, Table};
+use silt_core::catalog::{Catalog, Pool, Table};
 use silt_core::{ErrorKind, Extent, ObjectName, Result};
 use silt_store::ObjectCopies;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -51,7 +51,7 @@ impl Loader {
             sleep(pause).await;
             timeout(RECHECK_INTERVAL, catalogs.changed()).await.ok();
             let catalog = catalogs.borrow_and_update().clone();
-            let tables = copied_tables(&catalog);
+            let tables = copied_tables(self.reader.pool(&catalog));
             let capacity_bytes = if tables.is_empty() { 0 } else { copies.capacity_bytes().await };
             let began = Instant::now();
             self.reader.expect_copies_of(tables.iter().flat_map(|it| catalog.tablets_of(it)).map(|it| it.id).collect());
@@ -119,8 +119,8 @@ impl Loader {
 }
 
 /// The tables whose files are worth copying, the most deserving first.
-fn copied_tables(catalog: &Catalog) -> Vec<&Arc<Table>> {
-    let heated = || catalog.heat.tables.iter().filter_map(|(id, heat)| Some((catalog.tables.get(id)?, heat)));
+fn copied_tables(Pool { catalog, heat, .. }: Pool<'_>) -> Vec<&Arc<Table>> {
+    let heated = || heat.tables.iter().filter_map(|(id, heat)| Some((catalog.tables.get(id)?, heat)));
     let mut scanned = heated().filter(|(table, heat)| heat.total() > 0 && !is_big(catalog, table));
     let small = scanned.nth(MAX_SMALL_TABLES).into_iter().flat_map(|_| catalog.tables.values());
     let looked_up = heated().filter(|(_, heat)| heat.has_many_lookups()).sorted_by_key(|it| Reverse(it.1.lookups));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, ColumnStats, File, Heat, SCAN_HEAT, SortKeyRange, Table, TableHeat};
+use silt_core::catalog::{Catalog, ColumnStats, File, Heat, Pool, SCAN_HEAT, SortKeyRange, Table, TableHeat};
 use silt_core::{Column, ColumnId, Datum, TableId, Value};
 
 use crate::leaf::SMALL_TABLE_ROWS;
@@ -41,8 +41,8 @@ pub(super) struct HotColumns {
 
 impl HotTable {
     /// The tables that are worth loading, the hottest first.
-    pub fn all(catalog: &Catalog) -> Vec<Self> {
-        let by_heat = catalog.heat.tables.iter().sorted_by_cached_key(|(_, heat)| Reverse(heat.total()));
+    pub fn all(Pool { catalog, heat, .. }: Pool<'_>) -> Vec<Self> {
+        let by_heat = heat.tables.iter().sorted_by_cached_key(|(_, heat)| Reverse(heat.total()));
         let mut tables = Vec::new();
         let mut small_tables = 0;
         let mut hottest_big_table = 0;

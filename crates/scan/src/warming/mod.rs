@@ -62,7 +62,7 @@ pub trait Holders: Sync {
     fn includes_this_node(&self, part: &Part, block: u32) -> bool;
     /// The holders that are running, whether or not they have loaded the block yet.
     fn of(&self, part: &Part, block: u32) -> Vec<Arc<Member>>;
-    /// All the query nodes that are running.
+    /// All the pool's nodes that are running.
     fn everyone(&self) -> Vec<Arc<Member>>;
 }
 
@@ -106,7 +106,7 @@ impl Loader {
     pub async fn load_files(&self, holders: &dyn Holders, when_full: WhenFull, load_began: Instant) -> Result<()> {
         let catalog = self.reader.latest_catalog();
         let fetcher = Fetcher::new(self, holders, self.reader.paced_context(catalog.horizon));
-        let tables = HotTable::all(&catalog);
+        let tables = HotTable::all(self.reader.pool(&catalog));
         let mut files = Vec::new();
         for table in &tables {
             files.extend(files_of(&catalog, table).filter_map(|(id, file)| HotFile::new(table, id, file, holders)));
@@ -158,13 +158,14 @@ impl Loader {
 
     /// Brings the tombstones and the chunks of this node's share up to the present.
     pub async fn load_changes(&self, holders: &dyn Holders) -> Result<()> {
-        self.load_changes_in(HotTable::all(&self.reader.latest_catalog()), holders).await
+        self.load_changes_in(HotTable::all(self.reader.pool(&self.reader.latest_catalog())), holders).await
     }
 
     /// The same, for the big tables alone. Every node follows all the hot small ones, so in a large fleet those would make
     /// most of the calls to the delta, and each for a few rows.
     pub async fn load_changes_of_big_tables(&self, holders: &dyn Holders) -> Result<()> {
-        let tables = HotTable::all(&self.reader.latest_catalog()).into_iter().filter(|table| table.is_big);
+        let tables =
+            HotTable::all(self.reader.pool(&self.reader.latest_catalog())).into_iter().filter(|table| table.is_big);
         self.load_changes_in(tables.collect(), holders).await
     }
 
@@ -226,7 +227,7 @@ impl Loader {
         let Job { tablet, begun, .. } = *job;
         let catalog = self.reader.latest_catalog();
         let Some(id) = catalog.tablets.get(&tablet).map(|tablet| tablet.table) else { return Ok(()) };
-        let hot = HotTable::all(&catalog).into_iter().find(|hot| hot.table.id == id);
+        let hot = HotTable::all(self.reader.pool(&catalog)).into_iter().find(|hot| hot.table.id == id);
         let is_shared = hot.is_some();
         let Some(mut table) = hot.or_else(|| HotTable::cold(&catalog, id)) else { return Ok(()) };
         table.is_big |= files.iter().map(|file| u64::from(file.rows)).sum::<u64>() > SMALL_TABLE_ROWS;

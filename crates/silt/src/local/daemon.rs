@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use nix::sys::signal::{SigHandler, Signal, kill, signal};
 use nix::unistd::Pid;
-use silt_core::catalog::{Duty, MemberState, Role};
+use silt_core::catalog::{Duty, MemberState, PoolName, Role};
 use silt_node::{Health, NodeStatus, RETIRED_FILE};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
@@ -49,6 +49,7 @@ pub struct Daemon {
     pub http: String,
     pub sql: Option<String>,
     pub zone: Option<String>,
+    pub pool: Option<PoolName>,
     /// The file with the first password of the role `silt`, for a query node that is given one.
     pub password_file: Option<PathBuf>,
     pub arguments: Vec<String>,

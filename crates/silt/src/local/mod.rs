@@ -39,9 +39,13 @@ pub use self::up::Up;
 const DOWN_GRACE: Duration = Duration::from_secs(10);
 
 /// Where the query nodes of the cluster in this folder answer SQL. Another cluster may have the port of one that is not running.
+///
+/// They are those of the default pool, or else of the first that has any.
 pub fn sql_addresses(dir: &std::path::Path) -> Result<Vec<String>> {
     let running = ClusterSpec::load(dir)?.nodes(Role::Query).into_iter().filter(daemon::Daemon::is_running);
-    let addresses = Vec::from_iter(running.filter_map(|node| node.sql));
+    let running = Vec::from_iter(running);
+    let of_one_pool = running.iter().filter(|node| node.pool == running[0].pool);
+    let addresses = Vec::from_iter(of_one_pool.filter_map(|node| node.sql.clone()));
     ensure!(!addresses.is_empty(), "cannot connect: no query node of the cluster in {} is running", dir.display());
     Ok(addresses)
 }

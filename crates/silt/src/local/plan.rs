@@ -2,7 +2,7 @@
 //!
 //! From the first port P, query node n answers SQL at P + n - 1. From P + 500, each process has two ports, for RPC and
 //! HTTP: the autoscaler and the emulator, which have one each, then the log nodes, room for the delta nodes, and the
-//! query nodes.
+//! query nodes. A query node of another pool than the default one takes the ports of the highest n that is free.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,9 +11,9 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Role;
+use silt_core::catalog::{PoolName, Role};
 use silt_core::version::{self, DATA_VERSION};
 use silt_emulator::{BUCKET, KEY};
 use silt_host::Disk;
@@ -40,7 +40,11 @@ pub struct ClusterSpec {
     #[serde(skip)]
     pub dir: PathBuf,
     pub port: u16,
+    /// How many the default pool has.
     pub query_nodes: u16,
+    /// For each node of each other pool, the number of the query node whose ports it has.
+    #[serde(default, deserialize_with = "silt_core::version::since::<16, _, _>")]
+    pub pools: BTreeMap<PoolName, Vec<u16>>,
     pub delta_nodes: u16,
     /// What the autoscaler keeps `query_nodes` within, if there is one.
     #[serde(default)]
@@ -66,6 +70,28 @@ pub struct ClusterSpec {
     #[serde(default, deserialize_with = "silt_core::version::since::<16, _, _>")]
     pub zones: Option<u16>,
     pub overrides: Vec<String>,
+}
+
+/// Nodes that are numbered and scaled together.
+#[derive(Clone, PartialEq)]
+pub enum Tier {
+    Delta,
+    Query(PoolName),
+}
+
+impl Tier {
+    pub fn default_pool() -> Self {
+        Self::Query(PoolName::default())
+    }
+
+    /// What the names of its nodes begin with.
+    pub fn prefix(&self) -> String {
+        match self {
+            Self::Delta => Role::Delta.as_str().into(),
+            Self::Query(pool) if pool.is_default() => Role::Query.as_str().into(),
+            Self::Query(pool) => format!("query-{pool}"),
+        }
+    }
 }
 
 impl ClusterSpec {
@@ -141,12 +167,48 @@ impl ClusterSpec {
     }
 
     pub fn nodes(&self, role: Role) -> Vec<Daemon> {
-        let count = match role {
-            Role::Log => LOG_NODES,
-            Role::Delta => self.delta_nodes,
-            Role::Query => self.query_nodes,
+        match role {
+            Role::Log => (1..=LOG_NODES).map(|number| self.node(None, number, number)).collect(),
+            Role::Delta => self.tier(&Tier::Delta),
+            Role::Query => {
+                let pools = std::iter::once(PoolName::default()).chain(self.pools.keys().cloned());
+                pools.flat_map(|pool| self.tier(&Tier::Query(pool))).collect()
+            }
+        }
+    }
+
+    pub fn tier(&self, tier: &Tier) -> Vec<Daemon> {
+        let slots = match tier {
+            Tier::Delta => (1..=self.delta_nodes).collect(),
+            Tier::Query(pool) if pool.is_default() => (1..=self.query_nodes).collect(),
+            Tier::Query(pool) => self.pools.get(pool).cloned().unwrap_or_default(),
         };
-        (1..=count).map(|number| self.node(role, number)).collect()
+        (1..).zip(slots).map(|(number, slot)| self.node(Some(tier), number, slot)).collect()
+    }
+
+    /// The same plan, with this many nodes in the tier. Those that stay keep their ports.
+    pub fn resized(&self, tier: &Tier, nodes: u16) -> Result<Self> {
+        let mut plan = self.clone();
+        match tier {
+            Tier::Delta => plan.delta_nodes = nodes,
+            Tier::Query(pool) if pool.is_default() => plan.query_nodes = nodes,
+            Tier::Query(pool) => {
+                let is_free = |slot: &u16| self.pools.values().all(|slots| !slots.contains(slot));
+                let slots = plan.pools.entry(pool.clone()).or_default();
+                slots.extend((self.query_nodes + 1..=MOST_QUERY_NODES).rev().filter(is_free));
+                ensure!(
+                    slots.len() >= nodes.into(),
+                    "there can be at most {MOST_QUERY_NODES} query nodes in all pools"
+                );
+                slots.truncate(nodes.into());
+                plan.pools.retain(|_, slots| !slots.is_empty());
+            }
+        }
+        let room = plan.pools.values().flatten().min().map_or(MOST_QUERY_NODES, |slot| slot - 1);
+        let most = plan.autoscale.map_or(plan.query_nodes, |range| range.max);
+        ensure!(most <= room, "the other pools would leave ports for only {room} query nodes in the default one");
+        ensure!(plan.query_nodes > 0 || !plan.pools.is_empty(), "one query node must stay, in some pool");
+        Ok(plan)
     }
 
     pub fn emulator(&self) -> Option<Daemon> {
@@ -169,14 +231,17 @@ impl ClusterSpec {
         })
     }
 
-    fn node(&self, role: Role, number: u16) -> Daemon {
-        let port_pair = match role {
-            Role::Log => number,
-            Role::Delta => LOG_NODES + number,
-            Role::Query => LOG_NODES + MOST_DELTA_NODES + number,
+    /// The node of this number in its tier, or in the log. Its `slot` among all the nodes of its role decides its ports.
+    fn node(&self, tier: Option<&Tier>, number: u16, slot: u16) -> Daemon {
+        let (role, port_pair, pool) = match tier {
+            None => (Role::Log, slot, None),
+            Some(Tier::Delta) => (Role::Delta, LOG_NODES + slot, None),
+            Some(Tier::Query(pool)) => (Role::Query, LOG_NODES + MOST_DELTA_NODES + slot, Some(pool.clone())),
         };
-        let mut daemon = self.daemon(format!("{}-{number}", role.as_str()), Some(role), port_pair);
-        daemon.sql = (role == Role::Query).then(|| self.address(number - 1));
+        let prefix = tier.map_or(role.as_str().into(), Tier::prefix);
+        let mut daemon = self.daemon(format!("{prefix}-{number}"), Some(role), port_pair);
+        daemon.pool = pool;
+        daemon.sql = (role == Role::Query).then(|| self.address(slot - 1));
         daemon.zone = self.zones.map(|zones| format!("zone-{}", (number - 1) % zones.max(1) + 1));
         let join = Vec::from_iter((1..=LOG_NODES).map(|port_pair| self.inner_addresses(port_pair).0));
         let (store, variables) = self.store_and_variables();
@@ -185,6 +250,7 @@ impl ClusterSpec {
             ("role", Some(role.as_str().to_owned())),
             ("name", Some(daemon.name.clone())),
             ("zone", daemon.zone.clone()),
+            ("pool", daemon.pool.as_ref().map(PoolName::to_string)),
             ("join", Some(join.join(","))),
             ("listen", Some(daemon.rpc.clone())),
             ("advertise", Some(daemon.rpc.clone())),
@@ -214,6 +280,7 @@ impl ClusterSpec {
     fn memory_of(&self, role: Role, machine_bytes: u64) -> MemoryLimit {
         let share = |bytes: u64, nodes: u16| MemoryLimit::at_least_minimum(bytes / u64::from(nodes));
         let query_nodes = self.autoscale.map_or(self.query_nodes, |range| range.max);
+        let query_nodes = query_nodes + self.pools.values().flatten().count() as u16;
         match role {
             Role::Log => share(machine_bytes / 32, LOG_NODES),
             Role::Delta => self.delta_memory.unwrap_or(share(machine_bytes / 4, self.delta_nodes)),
@@ -234,6 +301,7 @@ impl ClusterSpec {
             http,
             sql: None,
             zone: None,
+            pool: None,
             password_file: self.admin_password_file.clone().filter(|_| role == Some(Role::Query)),
             pid_file,
             arguments,

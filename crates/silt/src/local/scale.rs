@@ -1,4 +1,4 @@
-//! `silt scale`: more or fewer nodes of one role.
+//! `silt scale`: more or fewer delta nodes, or query nodes of one pool.
 //!
 //! Nodes are numbered, and come and go at the top. So a node that was killed stays as it is, and the first query nodes
 //! keep their clients.
@@ -10,13 +10,13 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
-use silt_core::catalog::{MemberState, Role};
+use silt_core::catalog::{MemberState, PoolName, Role};
 use silt_node::settings::Settings;
 
 use super::daemon::{self, Daemon};
-use super::plan::{ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
+use super::plan::{ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES, Tier};
 use super::{ClusterDir, readiness};
 
 /// How long a query node may take to stop once it has handed over its share. After that it is killed.
@@ -30,66 +30,78 @@ pub struct ScaleCommand {
     cluster: ClusterDir,
     /// Which nodes. Delta nodes hand their tablets to the others before they go
     #[arg(long, value_enum, default_value = "query")]
-    role: Tier,
+    role: ScaledRole,
+    /// Which pool of query nodes. It is made by giving it nodes, and may have none while another has some
+    #[arg(long, value_name = "NAME", default_value_t)]
+    pool: PoolName,
     /// How many there should be
-    #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(MOST_QUERY_NODES)))]
+    #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(0..=i64::from(MOST_QUERY_NODES)))]
     nodes: u16,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Tier {
+enum ScaledRole {
     Query,
     Delta,
 }
 
 impl ScaleCommand {
     pub async fn run(self) -> Result<()> {
-        let _lock = ClusterSpec::lock(&self.cluster.dir).await?;
-        let (mut plan, nodes) = (ClusterSpec::load(&self.cluster.dir)?, self.nodes);
-        let role = match self.role {
-            Tier::Query => plan.check_query_nodes(nodes).map(|()| Role::Query)?,
-            Tier::Delta => check_delta_nodes(&plan, nodes).map(|()| Role::Delta)?,
+        let Self { cluster, role, pool, nodes } = self;
+        let _lock = ClusterSpec::lock(&cluster.dir).await?;
+        let mut plan = ClusterSpec::load(&cluster.dir)?;
+        let (tier, noun) = &match (role, pool.is_default()) {
+            (ScaledRole::Query, true) => (Tier::Query(pool), "query nodes".to_owned()),
+            (ScaledRole::Query, false) => (Tier::Query(pool.clone()), format!("query nodes in pool {pool}")),
+            (ScaledRole::Delta, true) => (Tier::Delta, "delta nodes".to_owned()),
+            (ScaledRole::Delta, false) => bail!("only query nodes are in pools"),
         };
-        note_start(&plan, role, nodes)?;
-        let settled = settled_nodes(&plan, role);
-        bring_back(&plan, role, nodes).await?;
-        match self.role {
-            Tier::Query => drain_query_nodes(&plan, nodes).await?,
+        if *tier == Tier::Delta {
+            check_delta_nodes(&plan, nodes)?;
+        } else if *tier == Tier::default_pool() {
+            plan.check_query_nodes(nodes)?;
+        }
+        plan.resized(tier, nodes)?;
+        note_start(&plan, tier, nodes)?;
+        let settled = settled_nodes(&plan, tier);
+        bring_back(&plan, tier, nodes).await?;
+        match tier {
+            Tier::Query(_) => drain_query_nodes(&plan, tier, nodes).await?,
             Tier::Delta => retire_delta_nodes(&plan, nodes).await?,
         }
-        set_node_count(&mut plan, role, nodes).await?;
-        readiness::wait_until_up(&nodes_after(&plan, role, settled)).await?;
-        note_end(&plan, role);
-        println!("{nodes} {} nodes", role.as_str());
+        set_node_count(&mut plan, tier, nodes).await?;
+        readiness::wait_until_up(&nodes_after(&plan, tier, settled)).await?;
+        note_end(&plan, tier);
+        println!("{nodes} {noun}");
         Ok(())
     }
 }
 
-fn note_file(plan: &ClusterSpec, role: Role) -> PathBuf {
-    plan.dir.join(format!("scaling-{}", role.as_str()))
+fn note_file(plan: &ClusterSpec, tier: &Tier) -> PathBuf {
+    plan.dir.join(format!("scaling-{}", tier.prefix()))
 }
 
 /// How many nodes have been left alone by every change that has not ended.
-pub fn settled_nodes(plan: &ClusterSpec, role: Role) -> u16 {
-    let noted = fs::read_to_string(note_file(plan, role)).ok().and_then(|text| text.parse().ok());
-    noted.unwrap_or(u16::MAX).min(plan.nodes(role).len() as u16)
+pub fn settled_nodes(plan: &ClusterSpec, tier: &Tier) -> u16 {
+    let noted = fs::read_to_string(note_file(plan, tier)).ok().and_then(|text| text.parse().ok());
+    noted.unwrap_or(u16::MAX).min(plan.tier(tier).len() as u16)
 }
 
 /// Call it before any node is stopped or added on the way to this number.
-pub fn note_start(plan: &ClusterSpec, role: Role, nodes: u16) -> Result<()> {
-    if usize::from(nodes) != plan.nodes(role).len() {
-        fs::write(note_file(plan, role), settled_nodes(plan, role).min(nodes).to_string())?;
+pub fn note_start(plan: &ClusterSpec, tier: &Tier, nodes: u16) -> Result<()> {
+    if usize::from(nodes) != plan.tier(tier).len() {
+        fs::write(note_file(plan, tier), settled_nodes(plan, tier).min(nodes).to_string())?;
     }
     Ok(())
 }
 
-pub fn note_end(plan: &ClusterSpec, role: Role) {
-    fs::remove_file(note_file(plan, role)).ok();
+pub fn note_end(plan: &ClusterSpec, tier: &Tier) {
+    fs::remove_file(note_file(plan, tier)).ok();
 }
 
 /// Starts those of the first `wanted` that are not settled. One that has begun to leave cannot turn back, so it is first seen out.
-pub async fn bring_back(plan: &ClusterSpec, role: Role, wanted: u16) -> Result<()> {
-    let nodes = Vec::from_iter(plan.nodes(role).into_iter().take(wanted.into()).skip(settled_nodes(plan, role).into()));
+pub async fn bring_back(plan: &ClusterSpec, tier: &Tier, wanted: u16) -> Result<()> {
+    let nodes = Vec::from_iter(plan.tier(tier).into_iter().take(wanted.into()).skip(settled_nodes(plan, tier).into()));
     let see_out = async |node: &Daemon| match (node.look().await.state, node.role) {
         (MemberState::Draining, Some(Role::Delta)) => node.retire().await,
         (MemberState::Draining, _) => daemon::stop_all(std::slice::from_ref(node), drain_timeout(plan)).await,
@@ -100,18 +112,18 @@ pub async fn bring_back(plan: &ClusterSpec, role: Role, wanted: u16) -> Result<(
 }
 
 /// Records the new number, once any surplus has gone. Starts the nodes that it adds, and returns them.
-pub async fn set_node_count(plan: &mut ClusterSpec, role: Role, nodes: u16) -> Result<Vec<Daemon>> {
-    let count = if role == Role::Delta { &mut plan.delta_nodes } else { &mut plan.query_nodes };
-    let before = std::mem::replace(count, nodes);
+pub async fn set_node_count(plan: &mut ClusterSpec, tier: &Tier, nodes: u16) -> Result<Vec<Daemon>> {
+    let before = plan.tier(tier).len() as u16;
+    *plan = plan.resized(tier, nodes)?;
     plan.save()?;
-    let added = nodes_after(plan, role, before);
+    let added = nodes_after(plan, tier, before);
     daemon::start_gradually(&added).await?;
     Ok(added)
 }
 
 /// Stops those after the first `keep`, and frees their caches.
-pub async fn drain_query_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
-    let leaving = nodes_after(plan, Role::Query, keep);
+pub async fn drain_query_nodes(plan: &ClusterSpec, pool: &Tier, keep: u16) -> Result<()> {
+    let leaving = nodes_after(plan, pool, keep);
     // `silt start` takes no lock, so it may bring one back while another drains. Without its pid file, nothing could stop that.
     while leaving.iter().any(Daemon::is_running) {
         daemon::stop_all(&leaving, drain_timeout(plan)).await?;
@@ -132,7 +144,7 @@ pub fn check_delta_nodes(plan: &ClusterSpec, nodes: u16) -> Result<()> {
 
 /// Has those after the first `keep` hand over their tablets and leave.
 pub async fn retire_delta_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
-    let leaving = nodes_after(plan, Role::Delta, keep);
+    let leaving = nodes_after(plan, &Tier::Delta, keep);
     if leaving.is_empty() {
         return Ok(());
     }
@@ -142,17 +154,17 @@ pub async fn retire_delta_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
     }
     ensure!(running >= REPLICAS, "{REPLICAS} of the delta nodes that stay must be running, to take the tablets");
     // A node leaves by saying so, so one that is down is started for it. That is sooner than waiting until it is lost.
-    let mut remaining = nodes_after(plan, Role::Delta, keep);
+    let mut remaining = nodes_after(plan, &Tier::Delta, keep);
     while !remaining.is_empty() {
         daemon::start_all(&remaining).await?;
         try_join_all(remaining.iter().map(Daemon::retire)).await?;
         // `silt start` may have brought one back meanwhile.
-        remaining = nodes_after(plan, Role::Delta, keep).into_iter().filter(Daemon::is_running).collect();
+        remaining = nodes_after(plan, &Tier::Delta, keep).into_iter().filter(Daemon::is_running).collect();
     }
     leaving.iter().for_each(Daemon::remove_files);
     Ok(())
 }
 
-fn nodes_after(plan: &ClusterSpec, role: Role, first: u16) -> Vec<Daemon> {
-    plan.nodes(role).into_iter().skip(first.into()).collect()
+fn nodes_after(plan: &ClusterSpec, tier: &Tier, first: u16) -> Vec<Daemon> {
+    plan.tier(tier).into_iter().skip(first.into()).collect()
 }

@@ -45,7 +45,8 @@ fn as_json(plan: &ClusterSpec, seen: &[(&Daemon, ProcessStatus)]) -> serde_json:
         match daemon.role {
             Some(role) => nodes.push(json!({
                 "name": daemon.name, "role": role, "pid": pid, "state": state, "leader": leader,
-                "replica_group": group, "duty": duty, "zone": daemon.zone, "store_problem": store_problem,
+                "replica_group": group, "duty": duty, "zone": daemon.zone, "pool": daemon.pool,
+                "store_problem": store_problem,
                 "dir": dir, "rpc": daemon.rpc, "http": daemon.http, "sql": daemon.sql,
             })),
             None if daemon.name == EMULATOR => {

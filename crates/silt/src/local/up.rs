@@ -12,7 +12,7 @@ use silt_store::{BucketLocation, Store, StoreProblem};
 use tokio::time::{Instant, sleep};
 
 use super::daemon::{self, Daemon};
-use super::plan::{AutoscaleRange, ClusterSpec, LOG_NODES, MOST_DELTA_NODES, MOST_QUERY_NODES};
+use super::plan::{AutoscaleRange, ClusterSpec, LOG_NODES, MOST_DELTA_NODES, MOST_QUERY_NODES, Tier};
 use super::readiness::wait_until_up;
 use super::source_key;
 use super::{ClusterDir, DOWN_GRACE, scale};
@@ -148,19 +148,22 @@ impl Up {
 
         daemon::start_all(plan.emulator().as_slice()).await?;
         daemon::start_all(&plan.all_nodes()).await?;
-        scale::bring_back(&plan, Role::Delta, plan.delta_nodes).await?;
+        scale::bring_back(&plan, &Tier::Delta, plan.delta_nodes).await?;
         wait_until_up(&plan.all_nodes()).await?;
         // The file takes this build's version only now. Had the nodes refused their data, an older build would need it.
         plan.save()?;
         if let Some(nodes) = self.delta_nodes.filter(|&nodes| nodes < plan.delta_nodes) {
             scale::retire_delta_nodes(&plan, nodes).await?;
-            scale::set_node_count(&mut plan, Role::Delta, nodes).await?;
+            scale::set_node_count(&mut plan, &Tier::Delta, nodes).await?;
         }
-        scale::note_end(&plan, Role::Query);
-        scale::note_end(&plan, Role::Delta);
+        scale::note_end(&plan, &Tier::default_pool());
+        scale::note_end(&plan, &Tier::Delta);
         daemon::start_all(plan.autoscaler().as_slice()).await?;
-        println!("Silt is up: 3 log, {} delta and {} query nodes. To connect:\n", plan.delta_nodes, plan.query_nodes);
-        println!("  psql -h 127.0.0.1 -p {} -U silt silt", plan.port);
+        let query_nodes = plan.nodes(Role::Query);
+        println!("Silt is up: 3 log, {} delta and {} query nodes. To connect:\n", plan.delta_nodes, query_nodes.len());
+        if let Some((host, port)) = query_nodes.iter().find_map(|node| node.sql.as_ref()?.rsplit_once(':')) {
+            println!("  psql -h {host} -p {port} -U silt silt");
+        }
         Ok(())
     }
 
@@ -180,6 +183,7 @@ impl Up {
             dir: std::path::absolute(&self.cluster.dir)?,
             port: USUAL_PORT,
             query_nodes: 2,
+            pools: <_>::default(),
             delta_nodes: 2,
             autoscale: None,
             zones: None,
@@ -216,8 +220,9 @@ impl Up {
             }
         }
         scale::check_delta_nodes(old, new.delta_nodes)?;
-        scale::note_start(old, Role::Query, new.query_nodes)?;
-        scale::note_start(old, Role::Delta, new.delta_nodes)?;
+        new.resized(&Tier::default_pool(), new.query_nodes)?;
+        scale::note_start(old, &Tier::default_pool(), new.query_nodes)?;
+        scale::note_start(old, &Tier::Delta, new.delta_nodes)?;
         // Those that are to go must first run, to hand over their tablets.
         new.delta_nodes = new.delta_nodes.max(old.delta_nodes);
         let ClusterSpec { query_nodes, delta_nodes, autoscale, .. } = new;
@@ -228,7 +233,7 @@ impl Up {
         if autoscale.is_none() {
             daemon::stop_all(old.autoscaler().as_slice(), DOWN_GRACE).await?;
         }
-        scale::drain_query_nodes(old, query_nodes).await?;
+        scale::drain_query_nodes(old, &Tier::default_pool(), query_nodes).await?;
         Ok(new)
     }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use silt_core::catalog::{Member, MemberState, Role};
+use silt_core::catalog::{Member, MemberState, PoolName, Role};
 use silt_core::settings::parse_size;
 use silt_node::memory::MemoryLimit;
 use silt_node::settings::{Overrides, Settings};
@@ -48,6 +48,9 @@ pub struct NodeOptions {
     /// Its availability zone, or whatever else fails together. Copies are kept in different zones [default: none]
     #[arg(long, env = "SILT_ZONE", value_name = "NAME", value_parser = parse_zone)]
     zone: Option<String>,
+    /// A query node's pool. Its clients' queries run only on the nodes of that pool
+    #[arg(long, env = "SILT_POOL", value_name = "NAME", default_value_t)]
+    pool: PoolName,
     /// For /healthz, /readyz and /metrics [default: the port of --listen, plus 100]
     #[arg(long, env = "SILT_HTTP_LISTEN", value_name = "HOST:PORT")]
     http_listen: Option<String>,
@@ -144,6 +147,7 @@ impl NodeOptions {
             http: address(&http)?,
             sql: sql.as_ref().map(address).transpose()?,
             zone: self.zone.clone(),
+            pool: self.pool.clone(),
         };
         Ok((member, Sockets { rpc, http, sql }))
     }

@@ -56,6 +56,7 @@ pub struct Node {
     pub http: String,
     pub sql: Option<String>,
     pub zone: Option<String>,
+    pub pool: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -52,6 +52,7 @@ mod overload;
 mod parameters;
 mod pipelines;
 mod plans;
+mod pools;
 mod privileges;
 mod protocol;
 mod query_cost;

@@ -21,7 +21,7 @@ async fn add_events(client: &Client, times: std::ops::Range<u64>) {
     rows_with_retry(client, "CHECKPOINT").await;
 }
 
-async fn with_events(options: &[&str]) -> (Cluster, Client) {
+pub async fn with_events(options: &[&str]) -> (Cluster, Client) {
     with_events_that_may_split(&[&[NO_SPLITS], options].concat()).await
 }
 
@@ -50,7 +50,7 @@ async fn make_hot(cluster: &Cluster, client: &Client, sql: &str) {
     .await;
 }
 
-async fn assert_is_warm(client: &Client, sql: &str) {
+pub async fn assert_is_warm(client: &Client, sql: &str) {
     let misses = counters(client, sql, MISSES).await;
     assert!(misses.iter().all(|scans| !scans.is_empty() && scans.iter().all(|count| *count == 0.0)), "{misses:?}");
 }

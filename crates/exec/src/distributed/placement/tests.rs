@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use proptest::prelude::*;
-use silt_core::catalog::{NextRoster, ReplicaGroup, Rosters};
+use silt_core::catalog::{Catalog, NextRoster, ReplicaGroup, Role, Rosters};
 use silt_core::{Epoch, PartId};
 use silt_part::BLOCK_ROWS;
 use silt_scan::leaf::{PartSlice, SliceRows};
@@ -23,7 +23,16 @@ fn catalog(states: impl IntoIterator<Item = MemberState>, groups: Vec<(Roster, O
         let (rpc, http) = Default::default();
         (
             name(number),
-            Arc::new(Member { name: name(number), role: Role::Query, state, rpc, http, sql: None, zone: None }),
+            Arc::new(Member {
+                name: name(number),
+                role: Role::Query,
+                state,
+                rpc,
+                http,
+                sql: None,
+                zone: None,
+                pool: <_>::default(),
+            }),
         )
     };
     let group = |(number, (serving, next)): (u32, (Roster, Option<Roster>))| ReplicaGroup {
@@ -38,7 +47,7 @@ fn catalog(states: impl IntoIterator<Item = MemberState>, groups: Vec<(Roster, O
 /// A placement of groups with these nodes, which are all up.
 pub fn of_groups(groups: &[Range<u32>]) -> Placement {
     let groups = groups.iter().map(|nodes| (roster(nodes.clone(), false), None)).collect();
-    Placement::new(&catalog([MemberState::Up; 200], groups))
+    Placement::new(catalog([MemberState::Up; 200], groups).default_pool())
 }
 
 fn files() -> Vec<PartSlice> {
@@ -75,7 +84,9 @@ fn is_warm(catalog: &Catalog, router: &Router, slices: &[PartSlice]) -> bool {
     let mut rosters = Rosters::clone(&catalog.rosters);
     rosters.groups.iter_mut().for_each(|group| group.next = None);
     let served = Catalog { rosters: Arc::new(rosters), ..catalog.clone() };
-    readers(router, slices).iter().all(|(&(_, block), (part, node))| Share::of(node, &served).holds(part, block))
+    readers(router, slices)
+        .iter()
+        .all(|(&(_, block), (part, node))| Share::of(node, served.default_pool()).holds(part, block))
 }
 
 fn any_state() -> impl Strategy<Value = MemberState> {
@@ -98,7 +109,7 @@ proptest! {
         late in (0..12_u32).prop_map(name),
     ) {
         let catalog = catalog(states.clone(), groups);
-        let placement = Placement::new(&catalog);
+        let placement = Placement::new(catalog.default_pool());
         prop_assert!(!placement.groups().is_empty() || !states.contains(&MemberState::Up));
         let standby = placement.standby(&late).map(|standby| standby.router);
         prop_assert!(standby.iter().flat_map(Router::members).all(|member| member.name != late));
@@ -119,7 +130,7 @@ proptest! {
         let serving = |&size: &u32| roster(numbers.by_ref().take(size as usize), sizes.len() == 1);
         let groups = sizes.iter().map(serving).zip([next, None, None]).collect();
         let catalog = catalog((0..14).map(|node| if node == odd_one { state } else { MemberState::Up }), groups);
-        let placement = Placement::new(&catalog);
+        let placement = Placement::new(catalog.default_pool());
         for router in routers(&placement) {
             prop_assert!(is_warm(&catalog, &router, &files()));
             let is_cold = matches!(state, MemberState::Starting | MemberState::Down);
@@ -136,7 +147,7 @@ proptest! {
         views in prop::collection::vec(prop::collection::vec(any_state(), 14), 6),
     ) {
         let share = |(node, states): (&NodeName, Vec<MemberState>)| {
-            Share::of(node, &catalog(states, vec![(Roster::default(), Some(next.clone()))]))
+            Share::of(node, catalog(states, vec![(Roster::default(), Some(next.clone()))]).default_pool())
         };
         let shares = next.nodes.iter().zip(views).map(share).collect_vec();
         for PartSlice { part, .. } in files() {
@@ -152,7 +163,7 @@ proptest! {
 fn without_a_second_copy_the_standby_is_cold_and_a_restarted_node_keeps_its_work() {
     let states = [MemberState::Starting, MemberState::Up, MemberState::Up];
     let catalog = catalog(states, vec![(roster(0..3, false), None)]);
-    let placement = Placement::new(&catalog);
+    let placement = Placement::new(catalog.default_pool());
     assert!(is_warm(&catalog, &placement.router_of_all(), &files()));
     assert!(!placement.standby(&name(1)).unwrap().is_warm);
 }
@@ -161,9 +172,9 @@ fn without_a_second_copy_the_standby_is_cold_and_a_restarted_node_keeps_its_work
 fn a_block_that_two_groups_lack_is_read_in_a_third() {
     let states = (0..9).map(|node| if node % 3 == 0 { MemberState::Down } else { MemberState::Up });
     let catalog = catalog(states, [0..3, 3..6, 6..9].map(|nodes| (roster(nodes, false), None)).into());
-    let placement = Placement::new(&catalog);
+    let placement = Placement::new(catalog.default_pool());
     for (&(_, block), (part, node)) in &readers(&placement.router(&placement.groups()[0]), &files()) {
-        let holds = |node: &NodeName| Share::of(node, &catalog).holds(part, block);
+        let holds = |node: &NodeName| Share::of(node, catalog.default_pool()).holds(part, block);
         assert!(holds(node) || [0, 3, 6].map(name).iter().all(holds));
     }
 }
@@ -198,15 +209,16 @@ fn with_any_one_zone_away_every_block_is_read_by_a_node_that_holds_it() {
     let whole = with_away(3);
     for away in 0..4 {
         let unreachable = (0..7).filter(|node| node % 3 == away);
-        let suspected = unreachable.fold(Placement::new(&whole), |placement, node| placement.without(&name(node)));
-        for placement in [Placement::new(&with_away(away)), suspected] {
+        let suspected =
+            unreachable.fold(Placement::new(whole.default_pool()), |placement, node| placement.without(&name(node)));
+        for placement in [Placement::new(with_away(away).default_pool()), suspected] {
             let [group] = placement.groups() else { panic!("there is one group") };
             assert!(group.has_every_block());
             for ((_, block), (part, reader)) in readers(&placement.router(group), &files()) {
-                assert!(Share::of(&reader, &whole).holds(&part, block));
+                assert!(Share::of(&reader, whole.default_pool()).holds(&part, block));
                 assert_eq!(placement.holder(&part, block, &name(0)).unwrap().name, reader);
             }
         }
     }
-    assert!(!Placement::new(&whole).without(&name(0)).without(&name(1)).groups()[0].has_every_block());
+    assert!(!Placement::new(whole.default_pool()).without(&name(0)).without(&name(1)).groups()[0].has_every_block());
 }

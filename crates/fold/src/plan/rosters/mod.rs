@@ -1,4 +1,4 @@
-//! Plans the [rosters](silt_core::catalog::Rosters) of the query nodes, from their heartbeats.
+//! Plans the [rosters](silt_core::catalog::Rosters) of one pool's query nodes, from their heartbeats.
 //!
 //! A change takes three steps:
 //!
@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use silt_core::NodeName;
-use silt_core::catalog::{Catalog, MemberState, NextRoster, ReplicaGroup, Role, Roster, Rosters};
+use silt_core::catalog::{MemberState, NextRoster, Pool, ReplicaGroup, Role, Roster, Rosters};
 use silt_log::CacheReport;
 
 use self::groups::GroupingInput;
@@ -41,42 +41,42 @@ pub struct RosterPlanner {
 
 /// The query nodes at one step.
 struct Nodes<'a> {
-    catalog: &'a Catalog,
+    pool: Pool<'a>,
     reports: &'a BTreeMap<NodeName, CacheReport>,
     staying: &'a BTreeSet<NodeName>,
 }
 
 impl RosterPlanner {
-    /// Returns the rosters that should replace the catalog's, if any. `reports` has every query node that is not down.
+    /// Returns the rosters that should replace the pool's, if any. `reports` has each of its nodes that is not down.
     pub fn step(
         &mut self,
         now: Duration,
-        catalog: &Catalog,
+        pool: Pool<'_>,
         reports: &BTreeMap<NodeName, CacheReport>,
         settings: &RosterSettings,
     ) -> Option<Rosters> {
-        self.observe(now, catalog, reports, settings);
+        self.observe(now, pool, reports, settings);
         let fleet = GroupingInput {
             nodes: self.staying.clone(),
             node_bytes: median(reports.values().map(|report| report.memory_bytes)).max(1),
             bytes_by_node: reports.iter().map(|(node, report)| (node.clone(), report.memory_bytes)).collect(),
             working_set_bytes: median(reports.values().map(|report| report.working_set_bytes)),
             // Those that are down count too, or restarting a delta node would dissolve groups.
-            most_groups: catalog.members_with(Role::Delta).count() * settings.groups_per_delta_node,
+            most_groups: pool.catalog.members_with(Role::Delta).count() * settings.groups_per_delta_node,
         };
-        let mut rosters = Rosters { version: catalog.rosters.version + 1, groups: catalog.rosters.groups.clone() };
+        let mut rosters = Rosters { version: pool.rosters.version + 1, groups: pool.rosters.groups.clone() };
 
-        let has_had_no_query = fleet.working_set_bytes == 0 && catalog.heat.tables.is_empty();
+        let has_had_no_query = fleet.working_set_bytes == 0 && pool.heat.tables.is_empty();
         let has_nothing_to_load = has_had_no_query || fleet.nodes.is_empty();
         let is_gathered = |&mut (first, last): &mut (Duration, Duration)| {
             has_nothing_to_load || now >= last + settings.gather_quiet || now >= first + settings.gather_timeout
         };
         self.gathering.take_if(is_gathered);
         if self.gathering.is_none() {
-            set_next(&mut rosters, groups::divide(&catalog.rosters, &fleet, settings));
+            set_next(&mut rosters, groups::divide(pool.rosters, &fleet, settings));
         }
 
-        let nodes = Nodes { catalog, reports, staying: &self.staying };
+        let nodes = Nodes { pool, reports, staying: &self.staying };
         let ready = nodes.ready_groups(&rosters);
         for index in 0..rosters.groups.len() {
             let group = &rosters.groups[index];
@@ -90,7 +90,7 @@ impl RosterPlanner {
         rosters.groups.retain(|group| !group.serving.nodes.is_empty() || group.next.is_some());
         let is_changing = |number: u32| rosters.groups.iter().any(|it| it.number == number && it.next.is_some());
         self.changing_since.retain(|&number, _| is_changing(number));
-        (rosters.groups != catalog.rosters.groups).then_some(rosters)
+        (rosters.groups != pool.rosters.groups).then_some(rosters)
     }
 
     /// Whether it is waiting for nothing but a change of the members or of the working set.
@@ -103,18 +103,18 @@ impl RosterPlanner {
     fn observe(
         &mut self,
         now: Duration,
-        catalog: &Catalog,
+        pool: Pool<'_>,
         reports: &BTreeMap<NodeName, CacheReport>,
         settings: &RosterSettings,
     ) {
         let was_silent_since = std::mem::take(&mut self.silent_since);
         let mut staying = BTreeSet::new();
-        for member in catalog.members_with(Role::Query) {
+        for member in pool.members() {
             let name = &member.name;
             let stays = match member.state {
                 MemberState::Starting | MemberState::Up => reports.contains_key(name),
                 MemberState::Draining => false,
-                MemberState::Down if self.had_a_place(&catalog.rosters, name) => {
+                MemberState::Down if self.had_a_place(pool.rosters, name) => {
                     let since = was_silent_since.get(name).copied().unwrap_or(now);
                     self.silent_since.insert(name.clone(), since);
                     now < since + settings.lost_after
@@ -138,7 +138,7 @@ impl RosterPlanner {
 
 impl Nodes<'_> {
     fn state(&self, node: &NodeName) -> MemberState {
-        self.catalog.members.get(node).map_or(MemberState::Down, |member| member.state)
+        self.pool.member(node).map_or(MemberState::Down, |member| member.state)
     }
 
     /// Whether the group has a node that is running and has loaded its share.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use silt_core::catalog::{Edit, Member};
+use silt_core::catalog::{Catalog, Edit, Member};
 use silt_core::settings::GIB;
 use silt_core::{Epoch, Lsn};
 
@@ -47,7 +47,16 @@ impl Model {
     }
 
     fn put(&mut self, name: NodeName, role: Role, state: MemberState) {
-        let member = Member { name, role, state, rpc: String::new(), http: String::new(), sql: None, zone: None };
+        let member = Member {
+            name,
+            role,
+            state,
+            rpc: String::new(),
+            http: String::new(),
+            sql: None,
+            zone: None,
+            pool: <_>::default(),
+        };
         self.catalog.apply(Lsn(1), &Edit::PutMember(Arc::new(member)));
     }
 
@@ -83,7 +92,7 @@ impl Model {
             |loaded| CacheReport { memory_bytes: NODE_BYTES, working_set_bytes: self.working_set_bytes, loaded };
         let reports = self.loaded.iter().map(|(node, &loaded)| (node.clone(), report(loaded))).collect();
         let changing_since = self.planner.changing_since.clone();
-        if let Some(rosters) = self.planner.step(self.now, &self.catalog, &reports, &self.settings) {
+        if let Some(rosters) = self.planner.step(self.now, self.catalog.default_pool(), &reports, &self.settings) {
             let is_any_overdue = changing_since.values().any(|&since| self.now >= since + self.settings.load_timeout);
             if !is_any_overdue {
                 self.check_make_before_break(&rosters);

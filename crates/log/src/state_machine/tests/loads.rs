@@ -7,8 +7,16 @@ use crate::LoadCommand;
 
 fn delta_node(script: &mut Script, name: &str) {
     let (rpc, http) = (String::new(), String::new());
-    let member =
-        Member { name: name.into(), role: Role::Delta, state: MemberState::Up, rpc, http, sql: None, zone: None };
+    let member = Member {
+        name: name.into(),
+        role: Role::Delta,
+        state: MemberState::Up,
+        rpc,
+        http,
+        sql: None,
+        zone: None,
+        pool: <_>::default(),
+    };
     script.propose(Maintenance::PutMember(member)).unwrap();
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use silt_core::catalog::{MemberState, Role};
+use silt_core::catalog::MemberState;
 use silt_node::Vitals;
 use silt_node::settings::Settings;
 use tokio::time::{Instant, sleep};
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::policy::Policy;
 use super::daemon::Daemon;
-use super::plan::{AutoscaleRange, ClusterSpec};
+use super::plan::{AutoscaleRange, ClusterSpec, Tier};
 use super::{ClusterDir, readiness, scale};
 use crate::node;
 use crate::{pid_file, process};
@@ -62,7 +62,8 @@ impl Autoscaler {
     async fn look(&self, policy: &mut Policy, now: Duration, stop: &CancellationToken) -> Result<()> {
         let mut plan = ClusterSpec::load(&self.cluster.dir)?;
         let Some(bounds) = plan.autoscale else { return Ok(()) };
-        let nodes = plan.nodes(Role::Query);
+        let pool = &Tier::default_pool();
+        let nodes = plan.tier(pool);
         let answers = join_all(nodes.iter().map(|node| node.metric(SIGNAL))).await;
         let of_running = nodes.iter().zip(answers).filter(|(node, _)| node.is_running());
         let waiting = policy.mean_queue(&Vec::from_iter(of_running.map(|(_, answer)| answer)));
@@ -82,15 +83,16 @@ impl Autoscaler {
             return Ok(());
         }
         tracing::info!(from = plan.query_nodes, to = wanted, waiting, "scaling the query nodes");
-        let was_settled = scale::settled_nodes(&plan, Role::Query) == plan.query_nodes;
-        scale::note_start(&plan, Role::Query, wanted)?;
-        let Some(()) = stop.run_until_cancelled(scale::drain_query_nodes(&plan, wanted)).await.transpose()? else {
+        let was_settled = scale::settled_nodes(&plan, pool) == plan.query_nodes;
+        scale::note_start(&plan, pool, wanted)?;
+        let Some(()) = stop.run_until_cancelled(scale::drain_query_nodes(&plan, pool, wanted)).await.transpose()?
+        else {
             return Ok(());
         };
         // This is seen through, or `silt down` could miss a node that had yet to claim its pid file.
-        let added = scale::set_node_count(&mut plan, Role::Query, wanted).await?;
+        let added = scale::set_node_count(&mut plan, pool, wanted).await?;
         if was_settled {
-            scale::note_end(&plan, Role::Query);
+            scale::note_end(&plan, pool);
         }
         // They may be waiting for a log that only `silt up` can bring back.
         drop(lock);
