@@ -5,11 +5,12 @@ use silt_formats::Record;
 
 use crate::line::{MARK, MarkInBucket};
 use crate::probe::PutProbe;
+use crate::turns::AskTurn;
 use crate::witness::LookFor;
 
 #[test]
 fn fence_messages() {
-    Record::sent("fence").request::<LookFor>().request::<PutProbe>().check();
+    Record::sent("fence").request::<LookFor>().request::<PutProbe>().request::<AskTurn>().check();
 }
 
 #[test]

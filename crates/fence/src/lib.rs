@@ -26,6 +26,7 @@ mod publishing;
 mod rules;
 mod store_check;
 mod takeover;
+mod turns;
 mod witness;
 
 use std::time::Duration;

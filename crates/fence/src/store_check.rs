@@ -4,7 +4,7 @@
 //!
 //! | when | what the node makes sure of |
 //! |---|---|
-//! | at its start | The store has its cluster, and a [line](crate::line) that agrees with the log. |
+//! | at its start, or at its [turn](crate::turns) | The store has its cluster, and a [line](crate::line) that agrees with the log. |
 //! | before its first write | The same, and that the other nodes find a [probe](crate::probe) that it puts there. |
 //! | before a later write | The store has the log's last mark, or the one before it. Marks that had no witness do not count. |
 //!
@@ -33,6 +33,7 @@ use crate::line::{Line, age};
 use crate::listing::{LinePlace, Listings};
 use crate::probe::{self, Newcomer, PutProbe};
 use crate::rules::{Sighting, judge};
+use crate::turns::{self, AskTurn, CheckTurns};
 use crate::witness::LookFor;
 
 /// How long a starting node waits for its store's answer, so that it does not join the cluster only to leave again.
@@ -53,14 +54,17 @@ pub struct StoreCheck {
     /// The place of the line's head, when the store first answered.
     first_head: SetOnce<LinePlace>,
     has_passed: SetOnce<()>,
+    /// Set if this node has been told to wait for its turn.
+    is_vouched_for: SetOnce<()>,
+    turns: CheckTurns,
 }
 
 impl StoreCheck {
     pub fn new(host: &Host, me: &Member, store: Store) -> Self {
-        let (permit, log, first_head, has_passed) = Default::default();
+        let (permit, log, first_head, has_passed, is_vouched_for, turns) = Default::default();
         let (host, name, role) = (host.clone(), me.name.clone(), me.role);
         let memory = FenceMemory { objectors: <_>::default(), listings: Listings::new(store.clone()) };
-        Self { host, name, role, memory, store, permit, log, first_head, has_passed }
+        Self { host, name, role, memory, store, permit, log, first_head, has_passed, is_vouched_for, turns }
     }
 
     /// The store that all of the node's work must use.
@@ -81,12 +85,18 @@ impl StoreCheck {
     pub fn serve(self: &Arc<Self>, routes: &mut Routes) {
         routes.on(self, Self::look_for);
         routes.on(self, Self::put_probe);
+        routes.on(self, Self::give_turn);
     }
 
-    /// Says which log the node has joined. Returns once the check has passed, or if the store is slow to answer.
+    /// Says which log the node has joined. Returns once the check has passed or been put off, or if the store is slow to answer.
     pub async fn joined(&self, log: &LogClient) {
         self.log.set(log.clone()).ok();
-        if timeout(ANSWER_WAIT, self.first_head.wait()).await.is_ok() {
+        let has_answered = tokio::select! {
+            biased;
+            _ = self.is_vouched_for.wait() => false,
+            answer = timeout(ANSWER_WAIT, self.first_head.wait()) => answer.is_ok(),
+        };
+        if has_answered {
             self.has_passed.wait().await;
         }
     }
@@ -123,6 +133,9 @@ impl StoreCheck {
         let log = self.log.wait().await;
         // A log node that has just started has the catalog of the last checkpoint, and a listing from that mark may be long.
         log.snapshot().await.ok();
+        if self.role == Role::Query {
+            self.wait_for_turn(log).await;
+        }
         let line = until_decided(|| async { self.find_line(&log.latest().catalog).await }).await?;
         self.first_head.set(line.place()).ok();
         until_decided(|| line.check(log)).await?;
@@ -140,6 +153,21 @@ impl StoreCheck {
             self.permit.wanted().await;
             good_through = self.check_before_later_write(log).await?;
         }
+    }
+
+    async fn wait_for_turn(&self, log: &LogClient) {
+        let wait = turns::ask(&self.host, log, &self.store).await;
+        if !wait.is_zero() {
+            tracing::info!(?wait, "many nodes are starting, so this one will check its store later");
+            self.is_vouched_for.set(()).ok();
+            timeout(wait, self.permit.wanted()).await.ok();
+        }
+    }
+
+    async fn give_turn(self: Arc<Self>, AskTurn { store_address }: AskTurn) -> Result<u64> {
+        let vouches =
+            self.has_passed.initialized() && !store_address.is_empty() && store_address == self.store.address();
+        Ok(if vouches { self.turns.take().as_millis() as u64 } else { 0 })
     }
 
     /// Returns the number of the log's last mark for which the check holds.
