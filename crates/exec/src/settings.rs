@@ -50,8 +50,9 @@ silt_core::settings! {
         /// A query that has had the equivalent of all the node's cores for this long gives way to other queries. Zero means
         /// that no query, connection or role ever does.
         pub demote_after: Duration = Duration::from_millis(250),
-        /// While the node is fully busy and a large query has waited this long to start, new ones are refused. For those that
-        /// give way to others, the limit is twenty times as long.
+        /// While the cores are fully busy, a large query that would wait longer than this to start is refused. For those that
+        /// give way to others, the limit is twenty times as long. One that needs the store is also refused if many are waiting
+        /// for that, and one of them has waited this long.
         pub max_queue_wait: Duration = Duration::from_secs(2),
         /// A query whose client is waiting fails with a retryable error, once it has read no block, made no rows and computed
         /// nothing on any node for this long. Zero means no limit.

@@ -21,7 +21,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::futures::TaskLocalFuture;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const STALLED_AFTER: Duration = Duration::from_secs(60);
 /// How often a running statement is checked for progress.
@@ -41,6 +41,8 @@ pub type Traced<F> = TaskLocalFuture<Option<Arc<Wait>>, F>;
 pub struct Wait {
     /// Empty for a node that only groups others.
     what: String,
+    /// When it began, if it is a wait for the object store.
+    cold_since: Option<Instant>,
     /// Counts the progress of the watch under which this wait began.
     progress: Arc<StepCount>,
     children: Mutex<Vec<Weak<Wait>>>,
@@ -66,7 +68,12 @@ fn current() -> Option<Arc<Wait>> {
 
 /// Names what `future` waits for. Outside any statement or shared load, `what` is not called.
 pub fn waiting_for<F: Future>(what: impl FnOnce() -> String, future: F) -> Traced<F> {
-    CURRENT.scope(current().map(|parent| parent.child(what())), future)
+    CURRENT.scope(current().map(|parent| parent.child(what(), None)), future)
+}
+
+/// The same for a read of the object store, or for the room to make one. Admission control [asks](StallWatch::cold_for) about those.
+pub fn waiting_for_store<F: Future>(what: impl FnOnce() -> String, future: F) -> Traced<F> {
+    CURRENT.scope(current().map(|parent| parent.child(what(), Some(Instant::now()))), future)
 }
 
 /// Makes a future that is about to be spawned a part of the present statement.
@@ -92,13 +99,13 @@ impl Wait {
 
     /// Shows this wait as one of the present statement's too, until the result is dropped.
     pub(crate) fn join(self: &Arc<Self>) -> Option<Arc<Self>> {
-        let link = current()?.child(String::new());
+        let link = current()?.child(String::new(), None);
         link.adopt(self);
         Some(link)
     }
 
-    fn child(&self, what: String) -> Arc<Self> {
-        let child = Arc::new(Self { what, progress: self.progress.clone(), children: Mutex::default() });
+    fn child(&self, what: String, cold_since: Option<Instant>) -> Arc<Self> {
+        let child = Arc::new(Self { what, cold_since, progress: self.progress.clone(), children: Mutex::default() });
         self.adopt(&child);
         child
     }
@@ -110,6 +117,14 @@ impl Wait {
             children.retain(|child| child.strong_count() > 0);
         }
         children.push(Arc::downgrade(child));
+    }
+
+    fn oldest_cold_wait(&self, visited: &mut BTreeSet<*const Self>) -> Option<Instant> {
+        if self.cold_since.is_some() || !visited.insert(self) {
+            return self.cold_since;
+        }
+        let children = Vec::from_iter(self.children.lock().iter().filter_map(Weak::upgrade));
+        children.iter().filter_map(|child| child.oldest_cold_wait(visited)).min()
     }
 
     /// Adds the path to each named leaf. Loads can share a predecessor, so each node is visited only once.
@@ -154,6 +169,11 @@ impl StallWatch {
     /// The same for the tasks that `work` spawns.
     pub fn enter<T>(&self, work: impl FnOnce() -> T) -> T {
         CURRENT.sync_scope(Some(self.0.clone()), work)
+    }
+
+    /// How long the oldest of its present waits for the object store has lasted.
+    pub fn cold_for(&self) -> Duration {
+        self.0.oldest_cold_wait(&mut BTreeSet::new()).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// How often progress has been noted under this watch.

@@ -18,7 +18,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use silt_core::{Error, Extent, ObjectName, Result, UnixMillis};
 use silt_host::Random;
-use silt_host::stall::waiting_for;
+use silt_host::stall::waiting_for_store;
 
 use crate::StoreSettings;
 use crate::diagnosis::{StoreProblem, is_absent_object};
@@ -366,7 +366,7 @@ impl Store {
             Ok(Some(Fragment { bytes, object_bytes }))
         };
         let request = self.request("get", range.end - range.start, true);
-        let fragment = waiting_for(|| format!("object {name}"), self.sender.send(request, read)).await;
+        let fragment = waiting_for_store(|| format!("object {name}"), self.sender.send(request, read)).await;
         fragment.map_err(|error| error.context(name))
     }
 

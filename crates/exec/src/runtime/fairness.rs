@@ -39,6 +39,8 @@ const REPORT_NS: u64 = 2_000_000;
 const ACTIVE_CORES: f64 = 0.001;
 /// The cores are saturated when queries have lately been using this fraction of them.
 const SATURATED_FRACTION: f64 = 0.7;
+/// A worker counts as saturated for this long after it has said so, which is two of its heartbeats.
+const WORKER_SATURATED_FOR: Duration = Duration::from_millis(500);
 /// A simulated host has so many cores that they are never saturated.
 pub(super) const SIMULATED_CORES: usize = usize::MAX;
 
@@ -68,6 +70,8 @@ pub struct CpuLedger {
     usage: Mutex<RecentUsage>,
     /// How many threads are running ordinary work at this moment, and how many are running demoted work.
     running: [AtomicUsize; 2],
+    /// When a worker of one of this node's queries last said that it was saturated.
+    worker_saturated_at: Mutex<Option<Instant>>,
 }
 
 pub(super) struct Demotion {
@@ -77,7 +81,8 @@ pub(super) struct Demotion {
 
 impl CpuLedger {
     pub(super) fn new(cores: usize, demotion: Option<Demotion>) -> Arc<Self> {
-        Arc::new(Self { cores, demotion, usage: Mutex::new(RecentUsage::new(Instant::now())), running: <_>::default() })
+        let usage = Mutex::new(RecentUsage::new(Instant::now()));
+        Arc::new(Self { cores, demotion, usage, running: <_>::default(), worker_saturated_at: Mutex::default() })
     }
 
     pub(crate) fn open_account(self: &Arc<Self>, connection: i32, role: RoleId) -> CpuAccount {
@@ -97,7 +102,21 @@ impl CpuLedger {
 
     /// Whether queries are keeping the cores busy, as opposed to waiting for the store, other nodes or their clients.
     pub(super) fn is_saturated(&self) -> bool {
-        self.usage.lock().all.at(Instant::now()) > SATURATED_FRACTION * self.cores as f64
+        self.saturation() > 1.0
+    }
+
+    /// How much queries have lately been using the cores, where 1 is enough to saturate them.
+    pub(crate) fn saturation(&self) -> f64 {
+        self.usage.lock().all.at(Instant::now()) / (SATURATED_FRACTION * self.cores as f64)
+    }
+
+    pub(super) fn note_saturated_worker(&self) {
+        *self.worker_saturated_at.lock() = Some(Instant::now());
+    }
+
+    /// Whether one more query would only wait for a core, here or on a node that runs this one's queries.
+    pub(super) fn is_fleet_saturated(&self) -> bool {
+        self.is_saturated() || self.worker_saturated_at.lock().is_some_and(|at| at.elapsed() < WORKER_SATURATED_FOR)
     }
 
     fn is_contended(&self) -> bool {
@@ -155,6 +174,10 @@ impl CpuAccount {
             metrics::counter!("silt_query_demotions_total").increment(1);
         }
         is_demoted.load(Relaxed)
+    }
+
+    pub(super) fn ledger(&self) -> Arc<CpuLedger> {
+        self.0.ledger.clone()
     }
 
     pub(super) fn role(&self) -> RoleId {

@@ -27,11 +27,13 @@ use silt_host::memory::{self, MemoryAccount};
 use silt_host::stall::{StallWatch, note_progress};
 use tokio::time::{Instant, timeout};
 
-use super::fairness::CpuAccount;
+use super::fairness::{CpuAccount, CpuLedger};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Computing for this long is one advance. The timers of a query that is stuck use much less in minutes.
 const TIME_PER_ADVANCE: Duration = Duration::from_millis(50);
+/// A query that has waited this long for one read is *cold*. A store that is not throttled seldom takes so long.
+const COLD_AFTER: Duration = Duration::from_millis(150);
 /// How long an idle query may keep memory that a full node needs.
 const MAX_CROWDING: Duration = Duration::from_secs(5);
 /// Failing a query that holds less would not help.
@@ -74,6 +76,9 @@ pub struct ProgressReport {
     advances: u64,
     /// What it is waiting for, if it has not advanced since the last report.
     waits: Option<String>,
+    is_cold: bool,
+    /// Whether queries are keeping that node's cores busy.
+    is_saturated: bool,
     /// Whether it holds memory on a node that is full.
     is_crowding: bool,
     /// Why its memory account has failed. None of its tasks there will run again.
@@ -83,7 +88,7 @@ pub struct ProgressReport {
 #[cfg(test)]
 impl ProgressReport {
     pub(crate) fn of(advances: u64) -> Self {
-        Self { advances, waits: None, is_crowding: false, failure: None }
+        Self { advances, waits: None, is_cold: false, is_saturated: false, is_crowding: false, failure: None }
     }
 }
 
@@ -121,6 +126,15 @@ impl QueryProgress {
         self.advances_heard.load(Relaxed)
     }
 
+    /// Whether the store is holding it up, here or on a worker.
+    pub(super) fn is_cold(&self) -> bool {
+        self.workers.lock().values().any(|report| report.is_cold) || self.waits.cold_for() >= COLD_AFTER
+    }
+
+    fn ledger(&self) -> Option<Arc<CpuLedger>> {
+        self.times.lock().first().map(CpuAccount::ledger)
+    }
+
     fn is_crowding(&self) -> bool {
         let reserved_bytes = self.reservation.upgrade().map_or(0, |reservation| reservation.bytes());
         (memory::is_full() && self.memory.bytes() > MIN_CROWDING_BYTES)
@@ -133,6 +147,8 @@ impl QueryProgress {
         ProgressReport {
             advances,
             waits: is_still.then(|| self.waits.named_waits()).flatten(),
+            is_cold: self.waits.cold_for() >= COLD_AFTER,
+            is_saturated: self.ledger().is_some_and(|ledger| ledger.is_saturated()),
             is_crowding: self.is_crowding(),
             failure: self.memory.check().err(),
         }
@@ -143,6 +159,9 @@ impl QueryProgress {
         let mut workers = self.workers.lock();
         let before = workers.remove(worker);
         let Some(report) = report else { return };
+        if let Some(ledger) = self.ledger().filter(|_| report.is_saturated) {
+            ledger.note_saturated_worker();
+        }
         let advances = report.advances.saturating_sub(before.as_ref().map_or(0, |before| before.advances));
         self.advances_heard.fetch_add(advances, Relaxed);
         if before.is_none_or(|before| before.advances != report.advances) {

@@ -141,6 +141,10 @@ impl Sessions {
         Self { planner, threads, functions, base: Arc::new(base), memory, ledger }
     }
 
+    pub(crate) fn ledger(&self) -> Arc<CpuLedger> {
+        self.ledger.clone()
+    }
+
     /// A session for a query that is sure to be planned.
     pub fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
         self.apply(SessionState::clone(&self.base), settings)

@@ -35,8 +35,9 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::PollSemaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::admission::QueryAdmission;
+use super::admission::{Holdup, QueryAdmission};
 use super::fairness::{self, CpuAccount, CpuLedger, Demotion};
+use super::progress::QueryProgress;
 use super::queue_length::QueueLength;
 use crate::settings::EngineSettings;
 
@@ -143,6 +144,7 @@ impl Threads {
     pub async fn run_large<T: Send + 'static>(
         self: &Arc<Self>,
         account: &CpuAccount,
+        progress: Arc<QueryProgress>,
         output: &mpsc::Sender<RecordBatch>,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
@@ -153,7 +155,12 @@ impl Threads {
                 let _running = Arc::clone(&threads.running);
                 threads.spawn(&threads.large, queued, work).await
             };
-            threads.admission.run(&account, || output.capacity() == 0, start).await
+            let holdup = || match output.capacity() {
+                0 => Holdup::Client,
+                _ if progress.is_cold() => Holdup::Store,
+                _ => Holdup::Other,
+            };
+            threads.admission.run(&account, holdup, start).await
         };
         // The caller may have to wait for its role's turn. It could not give back a permit meanwhile, and other roles need those.
         if self.takes_turns(role) { self.spawn(&self.small, queued, admitted).await } else { admitted.await }

@@ -415,7 +415,8 @@ impl Execution {
         let late = primary.until_late(&result);
         let primary = primary.enter(&result).expect("the result is new");
         let work = self.watched(batches, primary.send_rows(batches.clone(), delivery.clone()));
-        let primary = pin!(primary.supervise(threads.run_large(&self.cpu, batches, work)));
+        let primary =
+            pin!(primary.supervise(threads.run_large(&self.cpu, QueryProgress::of(&self.context), batches, work)));
 
         let hedge = pin!(async {
             late.await;
@@ -475,7 +476,7 @@ impl Execution {
         if rows_handled(&*physical) <= self.engine.0.settings.small_query_rows {
             work.await?;
         } else {
-            self.engine.0.threads.run_large(&self.cpu, &output, work).await?;
+            self.engine.0.threads.run_large(&self.cpu, QueryProgress::of(&self.context), &output, work).await?;
         }
         Ok(physical)
     }

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use silt_host::stall::waiting_for;
+use silt_host::stall::waiting_for_store;
 use silt_host::{ByteBudget, Reservation};
 use tokio::sync::Notify;
 
@@ -95,7 +95,7 @@ impl InFlight {
         let permit = FetchPermit { queue: self.fetches.clone(), ticket, bytes };
         if must_wait {
             metrics::counter!("silt_scan_fetches_queued_total").increment(1);
-            waiting_for(|| "memory to fetch into".to_owned(), granted.notified()).await;
+            waiting_for_store(|| "memory to fetch into".to_owned(), granted.notified()).await;
         }
         permit
     }
