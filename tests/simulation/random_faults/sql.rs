@@ -81,7 +81,7 @@ pub async fn start(
     }
 
     let reader = node.open_reader(log.clone(), Path::new("")).await;
-    reader.lend_to_peers(routes, u64::MAX);
+    reader.lend_to_peers(routes, u64::MAX, || 0.0);
     let external_stores = Arc::new(ExternalStores::new(Vec::new(), "", node.settings.store.clone()).unwrap());
     let resources =
         QueryResources { spill_folder: None, external_stores, load_cores: 1, source_keys: Default::default() };

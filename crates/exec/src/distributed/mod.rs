@@ -136,7 +136,8 @@ impl Distribution {
             leases.update(update);
             Ok(sessions.progress_of(update.query).map(|progress| progress.report()))
         });
-        reader.lend_to_peers(routes, warming.max_lent_bytes_per_second);
+        let ledger = sessions.ledger();
+        reader.lend_to_peers(routes, warming.max_lent_bytes_per_second, move || ledger.saturation());
         let loader = Loader::new(reader.clone(), me.name.clone(), host.random.clone(), warming);
         let tasks = TaskSessions {
             sessions: sessions.clone(),

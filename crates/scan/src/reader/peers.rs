@@ -42,6 +42,11 @@ const PEER_INTERVAL: Duration = Duration::from_millis(100);
 /// A node refuses a loader rather than keep it waiting for longer than this.
 const MAX_LENDING_DELAY: Duration = Duration::from_millis(400);
 
+/// A node lends at its full rate until its queries are this near to saturating it.
+const LENDS_FREELY_UNTIL: f64 = 0.5;
+/// A saturated node still lends at this fraction of its rate, so that loaders get on while the store is away.
+const LEAST_LENDING_FRACTION: f64 = 0.1;
+
 /// Says which other nodes may have a block cached, the likeliest first.
 pub(super) type FindLenders = Box<dyn Fn(&Part, u32) -> Vec<Arc<Member>> + Send + Sync>;
 
@@ -71,14 +76,16 @@ struct LendingRate {
 }
 
 impl LendingRate {
-    /// Returns when a reply of this size may be sent, or `None` if that is too far off.
-    fn reserve(&self, size_bytes: usize) -> Option<Instant> {
+    /// Returns when a reply of this size may be sent, or `None` if that is too far off. Sending takes the same cores as
+    /// queries do, so the rate falls as their `saturation` nears 1.
+    fn reserve(&self, size_bytes: usize, saturation: f64) -> Option<Instant> {
+        let fraction = ((1.0 - saturation) / (1.0 - LENDS_FREELY_UNTIL)).clamp(LEAST_LENDING_FRACTION, 1.0);
         let mut free_from = self.free_from.lock();
         let start = Instant::now().max(*free_from);
         if start > Instant::now() + MAX_LENDING_DELAY {
             return None;
         }
-        *free_from = start + Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_second as f64);
+        *free_from = start + Duration::from_secs_f64(size_bytes as f64 / (fraction * self.bytes_per_second as f64));
         Some(start)
     }
 }
@@ -89,28 +96,39 @@ impl TableReader {
         assert!(self.0.find_lenders.set(Box::new(find_lenders)).is_ok(), "a reader serves one node");
     }
 
-    /// Answers peers that borrow. Those that can wait get `bytes_per_second` between them.
-    pub fn lend_to_peers(&self, routes: &mut Routes, bytes_per_second: u64) {
+    /// Answers peers that borrow. Those that can wait get at most `bytes_per_second` between them. `saturation` says how busy
+    /// this node's queries are keeping its cores, where 1 is fully.
+    pub fn lend_to_peers(
+        &self,
+        routes: &mut Routes,
+        bytes_per_second: u64,
+        saturation: impl Fn() -> f64 + Send + Sync + 'static,
+    ) {
         let rate = Arc::new(LendingRate { bytes_per_second, free_from: Mutex::new(Instant::now()) });
-        routes.on(&(self.clone(), rate), |(reader, rate), Borrow(keys, urgency)| async move {
-            let entries = join_all(keys.iter().map(|key| reader.cached_entry(key))).await;
-            let size_bytes: usize = entries.iter().flatten().map(Cached::weight_bytes).sum();
-            if entries.iter().all(Option::is_none) || urgency == Urgency::CanWait && rate.bytes_per_second == 0 {
-                return Ok(vec![None; keys.len()]);
-            } else if urgency == Urgency::CanWait {
-                let Some(slot) = rate.reserve(size_bytes) else { return Ok(Vec::new()) };
-                tokio::time::sleep_until(slot).await;
-            }
-            metrics::counter!("silt_scan_lent_bytes_total").increment(size_bytes as u64);
-            let encode = |entry: CacheEntry| {
-                let mut bytes = Vec::new();
-                entry.encode(&mut bytes);
-                Bytes::from(bytes)
-            };
-            Ok(reader
-                .compute(urgency == Urgency::CanWait, move || entries.into_iter().map(|it| it.map(encode)).collect())
-                .await)
-        });
+        routes.on(
+            &(self.clone(), rate, Arc::new(saturation)),
+            |(reader, rate, saturation), Borrow(keys, urgency)| async move {
+                let entries = join_all(keys.iter().map(|key| reader.cached_entry(key))).await;
+                let size_bytes: usize = entries.iter().flatten().map(Cached::weight_bytes).sum();
+                if entries.iter().all(Option::is_none) || urgency == Urgency::CanWait && rate.bytes_per_second == 0 {
+                    return Ok(vec![None; keys.len()]);
+                } else if urgency == Urgency::CanWait {
+                    let Some(slot) = rate.reserve(size_bytes, saturation()) else { return Ok(Vec::new()) };
+                    tokio::time::sleep_until(slot).await;
+                }
+                metrics::counter!("silt_scan_lent_bytes_total").increment(size_bytes as u64);
+                let encode = |entry: CacheEntry| {
+                    let mut bytes = Vec::new();
+                    entry.encode(&mut bytes);
+                    Bytes::from(bytes)
+                };
+                Ok(reader
+                    .compute(urgency == Urgency::CanWait, move || {
+                        entries.into_iter().map(|it| it.map(encode)).collect()
+                    })
+                    .await)
+            },
+        );
     }
 
     /// Returns, for each key, the entry that this peer has lent. Returns `None` if the peer is busy or does not answer.
@@ -237,5 +255,19 @@ impl ReadContext {
             Some(borrowed) = from_holders => Ok(borrowed),
             Some(borrowed) = self.reader.borrow_from_anyone(keys), if self.priority != ReadPriority::Warming => Ok(borrowed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn lending_gives_way_to_queries_but_never_stops() {
+        let replies_at_once = |saturation| {
+            let rate = LendingRate { bytes_per_second: 1000, free_from: Mutex::new(Instant::now()) };
+            (0..).take_while(|_| rate.reserve(3, saturation).is_some()).count()
+        };
+        assert_eq!([0.0, 0.5, 0.75, 1.4].map(replies_at_once), [134, 134, 67, 14]);
     }
 }

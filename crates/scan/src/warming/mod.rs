@@ -47,7 +47,8 @@ silt_core::settings! {
         pub store_lanes: usize = 4,
         /// How many it copies from other query nodes at once. With zero, warming reads only from the store.
         pub peer_lanes: usize = 3,
-        /// How fast a node sends its cache to nodes that are loading. Keep it well below what its network can carry.
+        /// How fast a node sends its cache to nodes that are loading. Keep it well below what its network can carry. A node whose
+        /// queries keep it busy sends as little as a tenth of this.
         pub max_lent_bytes_per_second: u64 = 40 * MIB,
         /// How fast a node copies whole files from the object store to its disk, for look-ups and small tables.
         pub max_copied_bytes_per_second: u64 = 96 * MIB,

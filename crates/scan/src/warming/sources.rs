@@ -6,6 +6,7 @@
 //!
 //! Loaders find the store's rate only by exceeding it, and some reads of queries are refused meanwhile. So if the peers alone
 //! can lend everything soon enough, they are given a *head start*, in which the store is asked only for what they lack.
+//! That ends early if they fall behind, as they do when they are busy with queries.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,6 +33,8 @@ const PLACES_LOST: usize = 16;
 const MAX_REFUSALS: u32 = 20;
 /// The peers have a head start of this length, if they can lend all that the fleet's loaders want within it.
 const HEAD_START: Duration = Duration::from_secs(30);
+/// It ends once they are this far behind the speed that would finish within it.
+const HEAD_START_SLACK: Duration = Duration::from_secs(5);
 const HEAD_START_POLL: Duration = Duration::from_millis(50);
 /// For this long, a pass asks busy peers again for footers and bitmaps. How much it will want is not known until it has them.
 const METADATA_HEAD_START: Duration = Duration::from_secs(3);
@@ -59,10 +62,14 @@ impl<'a> Fetcher<'a> {
     /// Fetches the runs in about their order, and skips those for which the cache has no room. All the passes of one load
     /// share one head start, which counts from `load_began`.
     pub async fn runs(&self, runs: Vec<Run>, load_began: Instant) -> Result<()> {
-        let head_start_ends = Instant::now() + self.head_start(&runs, HEAD_START.saturating_sub(load_began.elapsed()));
-        let is_in_head_start = || Instant::now() < head_start_ends;
+        let head_start = self.head_start(&runs, HEAD_START.saturating_sub(load_began.elapsed()));
+        let (began, all_runs) = (Instant::now(), runs.len().max(1));
         // A lane that puts a run back goes on, so no run is left in the queue when the other lanes have ended.
         let queue = Mutex::new(VecDeque::from_iter(runs.into_iter().map(|run| (run, 0))));
+        let is_in_head_start = || {
+            let earned = head_start.mul_f64(1.0 - queue.lock().len() as f64 / all_runs as f64);
+            began.elapsed() < head_start.min(earned + HEAD_START_SLACK)
+        };
         let next = || std::iter::from_fn(|| queue.lock().pop_front()).find(|(run, _)| self.is_still_wanted(run));
         // A throttled store may hold its last runs long after all the others are in. Those are asked of the peers too.
         let from_store = async |run: Run| {
