@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -38,6 +39,7 @@ struct FleetState {
     rpc: Rpc,
     reader: TableReader,
     detector: FailureDetector,
+    has_disk_standby: AtomicBool,
     /// The last placement that was made, and the catalog that it was made from.
     placement: Mutex<Option<(Arc<Catalog>, Arc<Placement>)>>,
 }
@@ -46,7 +48,14 @@ impl Fleet {
     /// Call it on the runtime that serves the network.
     pub fn new(rpc: Rpc, me: Member, reader: TableReader, routes: &mut Routes) -> Self {
         let detector = FailureDetector::new(rpc.clone(), Handle::current(), routes);
-        Self(Arc::new(FleetState { me: Arc::new(me), rpc, reader, detector, placement: Mutex::default() }))
+        Self(Arc::new(FleetState {
+            me: Arc::new(me),
+            rpc,
+            reader,
+            detector,
+            has_disk_standby: false.into(),
+            placement: Mutex::default(),
+        }))
     }
 
     pub fn me(&self) -> &Arc<Member> {
@@ -59,6 +68,11 @@ impl Fleet {
 
     pub(super) fn detector(&self) -> &FailureDetector {
         &self.0.detector
+    }
+
+    /// Says whether this node has its second copies on its disk. The other nodes are taken to be like it.
+    pub(super) fn note_disk_standby(&self, is_loaded: bool) {
+        self.0.has_disk_standby.store(is_loaded, Relaxed);
     }
 
     /// Where blocks are cached now. The workers that this node has lost are absent from it, and so are those that it knows
@@ -75,7 +89,9 @@ impl Fleet {
             }
             last => {
                 let misplaced = pool.members().filter(|it| stages::is_misplaced(it, &self.0.me));
-                let placement = misplaced.fold(Placement::new(pool), |rest, member| rest.without(&member.name));
+                let whole =
+                    if self.0.has_disk_standby.load(Relaxed) { Placement::with_disk_standby } else { Placement::new };
+                let placement = misplaced.fold(whole(pool), |rest, member| rest.without(&member.name));
                 last.insert((catalog.clone(), Arc::new(placement))).1.clone()
             }
         };

@@ -52,6 +52,15 @@ pub struct Share {
 
 impl Placement {
     pub fn new(pool: Pool<'_>) -> Self {
+        Self::doing_without_loaders_if(ServingGroup::has_every_block, pool)
+    }
+
+    /// The same for a fleet in which each block's second holder has it on its disk, if not in memory.
+    pub fn with_disk_standby(pool: Pool<'_>) -> Self {
+        Self::doing_without_loaders_if(|group| group.has_every_block() || group.size() > 0 && group.absent() == 1, pool)
+    }
+
+    fn doing_without_loaders_if(is_enough: fn(&ServingGroup) -> bool, pool: Pool<'_>) -> Self {
         let group_of = |number, roster: &Roster, is_present: &dyn Fn(MemberState) -> bool| {
             let members = roster.nodes.iter().filter_map(|name| pool.member(name));
             let present = members.filter(|member| is_present(member.state));
@@ -70,7 +79,7 @@ impl Placement {
         // A node that has restarted is cold, so a standby does its work while it loads. Without a standby it does that
         // work itself, because any other node would fetch the same blocks only to drop them again.
         let mut groups = serving(&|state| matches!(state, MemberState::Up | MemberState::Draining));
-        if !groups.iter().any(ServingGroup::has_every_block) {
+        if !groups.iter().any(is_enough) {
             groups = serving(&|state| state != MemberState::Down);
         }
         if groups.iter().all(|group| group.size() == 0) {
@@ -154,7 +163,9 @@ impl Placement {
     pub fn lenders(&self, part: &Part, block: u32, asker: &NodeName) -> Vec<Arc<Member>> {
         let groups = self.groups.iter().sorted_by_key(|group| !group.owners.has(asker));
         let holders = groups.flat_map(|group| {
-            let names = group.owners.holders(part, block).take(copies(group.has_second_holders));
+            // The second holders of a lone group have their copies on disk, if not in memory.
+            let names =
+                group.owners.holders(part, block).take(copies(group.has_second_holders || self.groups.len() == 1));
             names.filter_map(|name| group.present.members().iter().find(|member| member.name == *name))
         });
         holders.filter(|member| member.name != *asker).take(MAX_LENDERS).cloned().collect()

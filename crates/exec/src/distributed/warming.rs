@@ -5,6 +5,7 @@
 //! | The rosters give it a new share. | All of that share, before any of its work moves here. |
 //! | A job announces its output. | Its blocks of the new files, while the job waits to swap them in. |
 //! | Every few seconds, while the cluster has queries. | What its share has gained, so that a standby stays warm. |
+//! | As often, if no other node has its blocks in memory. | The blocks of which it is the second holder, onto its disk. |
 //! | The catalog changes. | Copies of its new files, if they are of tables that call for them. |
 
 use std::collections::{BTreeMap, HashMap};
@@ -69,6 +70,8 @@ struct RosterHolders {
     share: Share,
     /// Each roster, and how many of its nodes hold each block.
     rosters: Vec<(Owners, usize)>,
+    /// The serving roster, if it has the only copy in memory.
+    only_copy: Option<Owners>,
     running: BTreeMap<NodeName, Arc<Member>>,
 }
 
@@ -76,7 +79,10 @@ impl RosterHolders {
     fn new(pool: Pool<'_>, node: &NodeName) -> Self {
         let rosters = pool.rosters.groups.iter().flat_map(|group| [&group.serving, group.latest()]).dedup();
         let running = pool.members().filter(|member| member.state != MemberState::Down);
+        let serving = pool.rosters.groups.iter().map(|group| &group.serving).filter(|roster| !roster.nodes.is_empty());
+        let only_copy = serving.exactly_one().ok().filter(|roster| !roster.has_second_holders);
         Self {
+            only_copy: only_copy.map(|roster| Owners::new(roster, pool.catalog)),
             share: Share::of(node, pool),
             rosters: rosters
                 .map(|it| (Owners::new(it, pool.catalog), 1 + usize::from(it.has_second_holders)))
@@ -94,6 +100,10 @@ impl Holders for RosterHolders {
     fn of(&self, part: &Part, block: u32) -> Vec<Arc<Member>> {
         let names = self.rosters.iter().flat_map(|(owners, copies)| owners.holders(part, block).take(*copies));
         names.unique().filter_map(|name| self.running.get(name).cloned()).collect()
+    }
+
+    fn on_disk(&self, part: &Part, block: u32) -> Option<Arc<Member>> {
+        self.running.get(self.only_copy.as_ref()?.holders(part, block).nth(1)?).cloned()
     }
 
     fn everyone(&self) -> Vec<Arc<Member>> {
@@ -133,6 +143,7 @@ impl Distribution {
             tokio::select! {
                 never = self.follow_jobs() => never,
                 never = self.keep_topping_up() => never,
+                never = self.keep_disk_standby() => never,
                 never = self.0.warming.loader.keep_copies(|catalog| owned_files(self.pool(catalog), &self.0.me.name)) => never,
                 never = self.0.reader.publish_heat() => never,
             }
@@ -146,9 +157,7 @@ impl Distribution {
         loop {
             sleep(loader.settings.top_up_interval).await;
             let catalog = self.0.reader.latest_catalog();
-            let state = catalog.members.get(&self.0.me.name).map(|me| me.state);
-            if !matches!(state, Some(MemberState::Up | MemberState::Draining)) || !self.0.reader.has_pool_been_queried()
-            {
+            if !self.should_top_up(&catalog) {
                 continue;
             }
             let holders = RosterHolders::new(self.pool(&catalog), &self.0.me.name);
@@ -167,6 +176,37 @@ impl Distribution {
                 outcome = top_up => log_failure(outcome),
             }
             round += 1;
+        }
+    }
+
+    fn should_top_up(&self, catalog: &Catalog) -> bool {
+        let state = catalog.members.get(&self.0.me.name).map(|me| me.state);
+        matches!(state, Some(MemberState::Up | MemberState::Draining)) && self.0.reader.has_pool_been_queried()
+    }
+
+    /// It rests while the fleet is changing or lacks a node, since the store and the peers then have more urgent loads.
+    async fn keep_disk_standby(&self) -> Infallible {
+        let loader = &self.0.warming.loader;
+        let is_settled = |catalog: &Catalog| {
+            let pool = self.pool(catalog);
+            let is_up = |node| pool.member(node).is_some_and(|member| member.state == MemberState::Up);
+            pool.rosters.groups.iter().all(|group| group.next.is_none() && group.serving.nodes.iter().all(is_up))
+        };
+        let mut catalogs = self.0.reader.watch_catalog();
+        loop {
+            sleep(loader.settings.top_up_interval * TOP_UPS_PER_FULL_ONE as u32).await;
+            let catalog = self.0.reader.latest_catalog();
+            if !self.should_top_up(&catalog) || !is_settled(&catalog) {
+                continue;
+            }
+            let holders = RosterHolders::new(self.pool(&catalog), &self.0.me.name);
+            tokio::select! {
+                biased;
+                _ = catalogs.wait_for(|catalog| !is_settled(catalog)) => {}
+                outcome = loader.load_disk_standby(&holders) => {
+                    log_failure(outcome.map(|is_loaded| self.0.fleet.note_disk_standby(is_loaded)));
+                }
+            }
         }
     }
 

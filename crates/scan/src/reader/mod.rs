@@ -84,7 +84,7 @@ pub use self::picking::BlockRows;
 use self::pins::Pins;
 pub use self::pins::{DeferredPin, ReadSnapshot};
 use self::prefixes::Prefixes;
-pub(crate) use self::preload::Loan;
+pub(crate) use self::preload::{CacheTier, Loan};
 use self::probation::Probation;
 use self::recorder::HeatRecorder;
 use self::strips::BlocksReadBack;

@@ -14,7 +14,7 @@ use silt_core::{PartId, Result};
 use silt_part::BLOCK_ROWS;
 
 use super::context::{ReadContext, VectorId};
-use super::entry::{CacheItem, PartCacheKey};
+use super::entry::{CacheEntry, CacheItem, Footer, PartCacheKey};
 use super::parts::Part;
 use super::peers::Urgency;
 use super::{TableReader, prefixes};
@@ -28,6 +28,13 @@ pub(crate) enum Loan {
     Busy,
     /// They are all cached here now.
     Copied,
+}
+
+/// Where preloaded entries go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CacheTier {
+    Memory,
+    Disk,
 }
 
 impl ReadContext {
@@ -64,25 +71,36 @@ impl ReadContext {
     }
 
     /// Reads those of these vectors of files that are not cached from the store.
-    pub(crate) async fn preload_from_store(&self, ids: &[VectorId]) -> Result<()> {
+    pub(crate) async fn preload_from_store(&self, ids: &[VectorId], tier: CacheTier) -> Result<()> {
         let ids = ids.iter().filter(|id| !self.has_vector(id)).cloned().collect_vec();
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         let _permit = self.reserve_vectors(&ids).await?;
         for (key, entry) in keys.into_iter().zip(self.decode_from_store(ids).await?) {
-            self.reader.0.cache.insert_fetched(key, entry);
+            self.keep(key, entry, tier);
         }
         Ok(())
     }
 
     /// Copies those of these vectors of files that are not cached from a peer.
-    pub(crate) async fn copy_vectors(&self, peer: &Member, ids: &[VectorId], urgency: Urgency) -> Loan {
+    pub(crate) async fn copy_vectors(
+        &self,
+        peer: &Member,
+        ids: &[VectorId],
+        urgency: Urgency,
+        tier: CacheTier,
+    ) -> Loan {
         let keys = ids.iter().filter(|id| !self.has_vector(id)).map(|id| self.vector_key(id)).collect_vec();
         let Ok(_permit) = self.reserve_vectors(ids).await else { return Loan::Busy };
-        if keys.is_empty() { Loan::Copied } else { self.copy(peer, keys, urgency).await }
+        if keys.is_empty() { Loan::Copied } else { self.copy(peer, keys, urgency, tier).await }
     }
 
-    pub(crate) async fn copy_footer(&self, peer: &Member, part: &Part, urgency: Urgency) -> Loan {
-        self.copy(peer, vec![self.key(part, CacheItem::Footer, 0)], urgency).await
+    /// A footer that is cached. If that is on the disk, it stays there.
+    pub(crate) async fn peek_footer(&self, part: &Part) -> Option<Arc<Footer>> {
+        Some(self.reader.0.cache.get_without_fetching(&self.key(part, CacheItem::Footer, 0)).await?.into_footer())
+    }
+
+    pub(crate) async fn copy_footer(&self, peer: &Member, part: &Part, urgency: Urgency, tier: CacheTier) -> Loan {
+        self.copy(peer, vec![self.key(part, CacheItem::Footer, 0)], urgency, tier).await
     }
 
     /// Copies the tombstones that are in the part's delete bitmap. The later ones always come from the delta.
@@ -97,11 +115,18 @@ impl ReadContext {
         if kept.is_ok() { Loan::Copied } else { Loan::Lacking }
     }
 
-    async fn copy(&self, peer: &Member, keys: Vec<PartCacheKey>, urgency: Urgency) -> Loan {
+    fn keep(&self, key: PartCacheKey, entry: CacheEntry, tier: CacheTier) {
+        match tier {
+            CacheTier::Memory => self.reader.0.cache.insert_fetched(key, entry),
+            CacheTier::Disk => self.reader.0.cache.save(key, || Some(entry)),
+        }
+    }
+
+    async fn copy(&self, peer: &Member, keys: Vec<PartCacheKey>, urgency: Urgency, tier: CacheTier) -> Loan {
         let Some(lent) = self.reader.borrow_from(peer, keys.clone(), urgency).await else { return Loan::Busy };
         let is_complete = lent.iter().all(Option::is_some);
         for (key, entry) in keys.into_iter().zip(lent).filter_map(|(key, entry)| Some((key, entry?))) {
-            self.reader.0.cache.insert_fetched(key, entry);
+            self.keep(key, entry, tier);
         }
         if is_complete { Loan::Copied } else { Loan::Lacking }
     }
@@ -111,6 +136,17 @@ impl TableReader {
     /// Whether this many more bytes can be cached without losing anything that is cached now.
     pub(crate) fn has_room_for(&self, size_bytes: u64) -> bool {
         self.0.cache.has_room_for(size_bytes)
+    }
+
+    /// Sets aside as much of `wanted_bytes` as the disk cache can spare beside a share of this size, and returns that.
+    pub(crate) fn set_disk_aside(&self, wanted_bytes: u64, share_bytes: u64) -> u64 {
+        let granted_bytes = wanted_bytes.min(self.spare_disk_bytes(share_bytes));
+        self.0.cache.set_disk_aside(granted_bytes);
+        granted_bytes
+    }
+
+    pub(crate) fn spare_disk_bytes(&self, share_bytes: u64) -> u64 {
+        self.0.cache.spare_disk_bytes(share_bytes)
     }
 
     /// Evicts the vectors of those blocks of these files for which `keep` is false.

@@ -4,19 +4,21 @@
 //! A node's *share* is the blocks that are [hot](hot), and of which it is one of the [`Holders`]. The [`Loader`]
 //! [plans](plan) which of them are missing, and fetches those from [two sources](sources). It keeps no list of what it
 //! has done: each pass compares the share with the cache. So a pass can be dropped at any time, and the next resumes it.
-//! The [`copier`] keeps whole files on disk, for reads that heat cannot foresee.
+//! The [`copier`] keeps whole files on disk, for reads that heat cannot foresee. A fleet with memory for only one copy keeps
+//! the second on its disks too ([`disk_standby`]).
 //!
 //! No answer depends on warming. It only puts entries into the cache, under the keys that a query would give them, and a
 //! query still reads exactly the parts of its own snapshot.
 
 mod copier;
+mod disk_standby;
 mod hot;
 mod plan;
 mod sources;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -63,6 +65,8 @@ pub trait Holders: Sync {
     fn includes_this_node(&self, part: &Part, block: u32) -> bool;
     /// The holders that are running, whether or not they have loaded the block yet.
     fn of(&self, part: &Part, block: u32) -> Vec<Arc<Member>>;
+    /// The running node that keeps the block's second copy on its disk, if no other has one in memory.
+    fn on_disk(&self, part: &Part, block: u32) -> Option<Arc<Member>>;
     /// All the pool's nodes that are running.
     fn everyone(&self) -> Vec<Arc<Member>>;
 }
@@ -81,20 +85,13 @@ pub struct Loader {
     random: Random,
     pub settings: WarmingSettings,
     working_set_bytes: AtomicU64,
-    /// Whether the share was larger than the cache at the last pass.
-    is_overfull: AtomicBool,
+    /// The size of this node's share, as of the last pass.
+    share_bytes: AtomicU64,
 }
 
 impl Loader {
     pub fn new(reader: TableReader, node: NodeName, random: Random, settings: WarmingSettings) -> Self {
-        Self {
-            reader,
-            node,
-            random,
-            settings,
-            working_set_bytes: AtomicU64::new(0),
-            is_overfull: AtomicBool::new(false),
-        }
+        Self { reader, node, random, settings, working_set_bytes: AtomicU64::new(0), share_bytes: AtomicU64::new(0) }
     }
 
     /// The cache that one copy of all hot blocks of files takes, as of the last pass. It is zero before the first.
@@ -128,11 +125,9 @@ impl Loader {
         let share = files.iter().zip(&blocks).filter_map(|(file, it)| Some((file, vectors_of(it.as_ref()?))));
         let share = share.collect_vec();
 
-        let budget_bytes = self.reader.cache_bytes() / 10 * 9;
         let blocks = blocks.into_iter().flatten().flatten().collect_vec();
-        let is_overfull = blocks.iter().map(|block| block.size_bytes).sum::<u64>() > budget_bytes;
-        self.is_overfull.store(is_overfull, Ordering::Relaxed);
-        let runs = missing_runs(blocks, budget_bytes, &fetcher.context, &self.random);
+        self.share_bytes.store(blocks.iter().map(|block| block.size_bytes).sum(), Ordering::Relaxed);
+        let runs = missing_runs(blocks, self.budget_bytes(), &fetcher.context, &self.random);
         make_room(runs.iter().flatten().map(|block| block.size_bytes).sum());
         fetcher.runs(runs, load_began).await?;
 
@@ -140,6 +135,10 @@ impl Loader {
         metrics::gauge!("silt_cache_share_bytes").set(share_bytes as f64);
         metrics::gauge!("silt_cache_working_set_bytes").set(self.working_set_bytes() as f64);
         Ok(())
+    }
+
+    fn budget_bytes(&self) -> u64 {
+        self.reader.cache_bytes() / 10 * 9
     }
 
     /// Returns `None` if this node has no block of the file, or cannot have its footer.
@@ -201,7 +200,7 @@ impl Loader {
 
         // If the cache is full of the share itself, what is fetched here would push out what was fetched last time. Then
         // only tombstones that need no bitmap are brought up to date, which takes next to no room.
-        let has_room = !self.is_overfull.load(Ordering::Relaxed) || self.reader.has_room_for(0);
+        let has_room = self.share_bytes.load(Ordering::Relaxed) <= self.budget_bytes() || self.reader.has_room_for(0);
         let lacking = own.iter().filter(|(part, ..)| has_room && context.lacks_bitmap(part));
         let bitmaps = lacking.map(|(part, block, _)| fetcher.bitmap(part, *block, is_big)).collect_vec();
         stream::iter(bitmaps).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;

@@ -42,10 +42,19 @@ pub(super) type Run = Vec<HotBlock>;
 
 impl<'a> HotFile<'a> {
     pub fn new(table: &'a HotTable, tablet: TabletId, file: &File, holders: &dyn Holders) -> Option<Self> {
+        Self::with_blocks(table, tablet, file, |part, block| !table.is_big || holders.includes_this_node(part, block))
+    }
+
+    pub fn with_blocks(
+        table: &'a HotTable,
+        tablet: TabletId,
+        file: &File,
+        is_own: impl Fn(&Part, u32) -> bool,
+    ) -> Option<Self> {
         let heat = table.of_file(file).filter(|hot| !hot.columns.is_empty())?.heat;
         let part = Arc::new(Part::of_file(tablet, file, 0)?);
         let blocks = 0..part.rows.div_ceil(BLOCK_ROWS);
-        let own_blocks = blocks.filter(|&block| !table.is_big || holders.includes_this_node(&part, block)).collect();
+        let own_blocks = blocks.filter(|&block| is_own(&part, block)).collect();
         Some(Self { table, part, heat, own_blocks })
     }
 

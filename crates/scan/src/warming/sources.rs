@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::plan::{HotBlock, Run};
 use super::{Holders, Loader};
-use crate::reader::{Footer, Loan, Part, ReadContext, Urgency};
+use crate::reader::{CacheTier, Footer, Loan, Part, ReadContext, Urgency};
 
 /// How many nodes that are loading, and how many that are serving, are asked for a block before giving up for now.
 const PEERS_ASKED_OF_EACH_KIND: usize = 2;
@@ -52,11 +52,17 @@ pub(super) struct Fetcher<'a> {
     holders: &'a dyn Holders,
     pub context: ReadContext,
     began: Instant,
+    tier: CacheTier,
 }
 
 impl<'a> Fetcher<'a> {
     pub fn new(loader: &'a Loader, holders: &'a dyn Holders, context: ReadContext) -> Self {
-        Self { loader, holders, context, began: Instant::now() }
+        Self { loader, holders, context, began: Instant::now(), tier: CacheTier::Memory }
+    }
+
+    /// The same, but the vectors that it fetches take no memory.
+    pub fn onto_disk(self) -> Self {
+        Self { tier: CacheTier::Disk, ..self }
     }
 
     /// Fetches the runs in about their order, and skips those for which the cache has no room. All the passes of one load
@@ -141,7 +147,7 @@ impl<'a> Fetcher<'a> {
 
     async fn run_from_store(&self, run: &[HotBlock]) -> Result<()> {
         let vectors = run.iter().flat_map(|block| &block.vectors).cloned().collect_vec();
-        if unless_corrupt(self.context.preload_from_store(&vectors).await)?.is_some() {
+        if unless_corrupt(self.context.preload_from_store(&vectors, self.tier).await)?.is_some() {
             count_blocks("store", run.len());
         }
         Ok(())
@@ -151,7 +157,7 @@ impl<'a> Fetcher<'a> {
         for block in run {
             let lenders = self.lenders(&block.id.part, block.id.block, block.is_of_big_table);
             let copy = |peer: Arc<Member>| async move {
-                self.context.copy_vectors(&peer, &block.vectors, Urgency::CanWait).await
+                self.context.copy_vectors(&peer, &block.vectors, Urgency::CanWait, self.tier).await
             };
             let loan = ask_in_turn(lenders, copy).await;
             if loan != Loan::Copied {
@@ -164,10 +170,22 @@ impl<'a> Fetcher<'a> {
 
     /// The file's footer, from the holders of `block` if they have it.
     pub async fn footer(&self, part: &Part, block: u32, is_big: bool) -> Result<Arc<Footer>> {
-        let copy = |peer: Arc<Member>| async move { self.context.copy_footer(&peer, part, Urgency::CanWait).await };
+        let copy =
+            |peer: Arc<Member>| async move { self.context.copy_footer(&peer, part, Urgency::CanWait, self.tier).await };
         let is_cached = self.context.has_footer(part) || self.copy_metadata(part, block, is_big, copy).await;
         let context = if is_cached { self.context.unpaced() } else { self.context.after_turn().await };
         footer_of(&context, part).await
+    }
+
+    /// The same, but it takes no memory, since a small file comes whole with its footer. It is `None` if no holder lends it.
+    pub async fn footer_onto_disk(&self, part: &Part, block: u32) -> Option<Arc<Footer>> {
+        let copy = |peer: Arc<Member>| async move {
+            self.context.copy_footer(&peer, part, Urgency::CanWait, CacheTier::Disk).await
+        };
+        if !self.context.has_footer(part) {
+            self.copy_metadata(part, block, true, copy).await;
+        }
+        self.context.peek_footer(part).await
     }
 
     /// Loads the tombstones of a part whose delete bitmap is not cached, from the holders of `block` if they have it.
@@ -198,7 +216,9 @@ impl<'a> Fetcher<'a> {
         if self.loader.settings.peer_lanes == 0 {
             return Vec::new();
         }
-        let others = self.all_holders(part, block, is_big).into_iter().filter(|it| it.name != self.loader.node);
+        let on_disk = self.holders.on_disk(part, block).filter(|_| is_big);
+        let others = self.all_holders(part, block, is_big).into_iter().chain(on_disk);
+        let others = others.filter(|member| member.name != self.loader.node);
         let (loading, serving): (Vec<_>, Vec<_>) = others
             .sorted_by_cached_key(|_| self.loader.random.next_u64())
             .partition(|member| member.state == MemberState::Starting);
@@ -222,7 +242,7 @@ impl<'a> Fetcher<'a> {
 
     pub async fn new_footer(&self, part: &Part, lender: Option<&Member>, extra_time: Duration) -> Result<Arc<Footer>> {
         if let Some(lender) = lender.filter(|_| !self.context.has_footer(part)) {
-            patiently(self.began, extra_time, || self.context.copy_footer(lender, part, Urgency::Now)).await;
+            patiently(self.began, extra_time, || self.context.copy_footer(lender, part, Urgency::Now, self.tier)).await;
         }
         footer_of(&self.context, part).await
     }
@@ -230,7 +250,10 @@ impl<'a> Fetcher<'a> {
     pub async fn new_run(&self, run: &[HotBlock], lender: Option<&Member>, extra_time: Duration) -> Result<()> {
         let vectors = run.iter().flat_map(|block| &block.vectors).cloned().collect_vec();
         if let Some(lender) = lender
-            && patiently(self.began, extra_time, || self.context.copy_vectors(lender, &vectors, Urgency::Now)).await
+            && patiently(self.began, extra_time, || {
+                self.context.copy_vectors(lender, &vectors, Urgency::Now, self.tier)
+            })
+            .await
         {
             count_blocks("peer", run.len());
             return Ok(());

@@ -232,3 +232,36 @@ async fn a_swap_waits_neither_for_a_silent_node_nor_under_pressure() {
         cluster.resume("query-2").await;
     }
 }
+
+#[tokio::test]
+async fn a_fleet_with_one_copy_in_memory_rides_out_the_loss_of_a_node_and_its_disk_without_the_store() {
+    let options =
+        ["--query-nodes=3", "--set=rosters.second_copy_ratio=0", "--set=engine.warming.top_up_interval=500ms"];
+    let (cluster, client) = with_events(&options).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    let report = "SELECT kind, sum(amount) FROM events WHERE at % 3 > 0 GROUP BY kind ORDER BY kind";
+    make_hot(&cluster, &client, report).await;
+    let expected = rows(&client, report).await;
+    let sum_of = async |metric| {
+        let of_nodes = ["query-1", "query-2", "query-3"].map(|node| cluster.metric(node, metric));
+        futures::future::join_all(of_nodes).await.iter().sum::<f64>()
+    };
+    // Its three columns take at least seven bytes a row.
+    let mut before = 0.0;
+    eventually("the second copies", async || {
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        let now = sum_of("silt_cache_standby_bytes").await;
+        (std::mem::replace(&mut before, now) == now && now > 7.0 * ROWS as f64).then_some(())
+    })
+    .await;
+
+    cluster.faults(r#"{"outage": true}"#).await;
+    rows(&client, "SET statement_timeout = '60s'").await;
+    cluster.kill("query-3").await;
+    assert_eq!(rows(&client, report).await, expected);
+    cluster.wipe("query-3");
+    cluster.start_node("query-3").await;
+    cluster.wait_until_up("query-3").await;
+    assert!(cluster.metric("query-3", "silt_cache_share_bytes").await > 1e6);
+    assert_eq!(rows(&cluster.client(2).await, report).await, expected);
+}

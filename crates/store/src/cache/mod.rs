@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -81,6 +81,8 @@ struct Tiers<K: CacheKey, V: Cached> {
     memory: quick_cache::sync::Cache<K, V, ValueWeighter, DefaultHashBuilder, ToDisk<K, V>>,
     disk: Option<Arc<Spill<K, V>>>,
     may_have_unsaved: AtomicBool,
+    /// The room on the disk that copies of what is in memory must leave to [other values](Cache::set_disk_aside).
+    set_aside_bytes: AtomicU64,
     loading: Mutex<HashMap<K, Loading<K, V>>>,
 }
 
@@ -124,7 +126,8 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
             .expect("both capacities are given");
         let memory =
             quick_cache::sync::Cache::with_options(options, ValueWeighter, <_>::default(), ToDisk(disk.clone()));
-        Self(Arc::new(Tiers { memory, disk, may_have_unsaved: AtomicBool::new(false), loading: Mutex::default() }))
+        let (may_have_unsaved, set_aside_bytes, loading) = Default::default();
+        Self(Arc::new(Tiers { memory, disk, may_have_unsaved, set_aside_bytes, loading }))
     }
 
     /// Looks only in memory, and never waits.
@@ -160,6 +163,19 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
             && let Some(value) = value()
         {
             disk.enqueue(key, value, WriteCause::Copied);
+        }
+    }
+
+    /// The room on the disk for values that are to stay there, if this many bytes of others are in use.
+    pub fn spare_disk_bytes(&self, in_use_bytes: u64) -> u64 {
+        let evicted_bytes = in_use_bytes.saturating_sub(self.0.memory.capacity());
+        self.0.disk.as_deref().map_or(0, saving::lasting_room_bytes).saturating_sub(evicted_bytes)
+    }
+
+    /// Keeps this much of that room for values that are only [saved](Self::save), ahead of the copies of what is in memory.
+    pub fn set_disk_aside(&self, size_bytes: u64) {
+        if self.0.set_aside_bytes.swap(size_bytes, Relaxed) > size_bytes {
+            self.0.may_have_unsaved.store(true, Relaxed);
         }
     }
 

@@ -33,6 +33,10 @@ const FILLING_TIME: Duration = Duration::from_secs(1800);
 /// Copies fill no more of the disk than this, or most segments would be reclaimed with their copies still wanted.
 const MOST_OF_DISK: f64 = 0.75;
 
+pub(super) fn lasting_room_bytes<K: CacheKey, V: Cached>(disk: &Spill<K, V>) -> u64 {
+    (MOST_OF_DISK * disk.capacity_bytes() as f64) as u64
+}
+
 /// Its thread ends with the cache.
 pub(super) fn start<K: CacheKey, V: Cached>(tiers: Weak<Tiers<K, V>>) -> std::io::Result<()> {
     let run = move || {
@@ -75,7 +79,7 @@ impl<K: CacheKey> Saver<K> {
 
         let mut written_bytes = 0;
         while let Some((key, _)) = missing.last()
-            && (used_bytes + written_bytes) as f64 <= MOST_OF_DISK * capacity_bytes
+            && used_bytes + written_bytes + tiers.set_aside_bytes.load(Relaxed) <= lasting_room_bytes(disk)
         {
             if written_bytes as f64 >= self.allowed_bytes || silt_host::disk::is_behind() {
                 tiers.may_have_unsaved.store(true, Relaxed);
