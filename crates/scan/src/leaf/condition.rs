@@ -12,7 +12,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use datafusion::scalar::ScalarValue;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::File;
+use silt_core::catalog::{ColumnStats, File};
 use silt_core::{Column, ColumnId, ColumnType, Datum, Schema, Value, key};
 use silt_part::Bounds;
 
@@ -59,6 +59,11 @@ impl<'a> ZoneMap<'a> {
     pub fn of_file(column: &Column, file: &'a File) -> Option<Self> {
         let stats = file.columns.get(column.id)?;
         Some(Self::widened(column, stats.ty, [&stats.min, &stats.max], stats.nulls > 0, stats.nulls < file.rows))
+    }
+
+    /// From bounds that cover several files.
+    pub fn of_files(column: &Column, bounds: &'a ColumnStats) -> Self {
+        Self::widened(column, bounds.ty, [&bounds.min, &bounds.max], bounds.nulls > 0, true)
     }
 
     pub fn of_block(column: &Column, written_as: ColumnType, bounds: &'a Bounds) -> Self {

@@ -14,7 +14,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{SortKeyRange, Table};
+use silt_core::catalog::{ColumnStats, SortKeyRange, Table};
 use silt_core::{Class, Column, ColumnType, Result, TableId, Value};
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
@@ -247,15 +247,19 @@ impl SiltTable {
         let view = self.reader.describe(&self.snapshot, &self.table, &spec.condition.columns()).await?;
         let sort_column = schema.order_by.first().filter(|&&column| spec.condition.range_of(column).0 != Value::Null);
         spec.newest = sort_column.and_then(|&column| view.newest(column));
-        for part in view.parts() {
-            spec.table_rows += u64::from(part.rows());
+        let may_have_files = |bounds: &ColumnStats| {
+            spec.condition
+                .may_hold(&|id| Some(ZoneMap::of_files(schema.column(id).filter(|_| id == bounds.id)?, bounds)))
+        };
+        for part in view.parts_within(&may_have_files) {
             let may_match = spec.condition.may_hold(&|column| ZoneMap::of_part(schema.column(column)?, part));
             let unpruned = if may_match { part.to_part() } else { None };
-            match unpruned.filter(|part| part.live_rows() > 0) {
-                Some(part) => spec.slices.push(PartSlice::whole(&Arc::new(part))),
-                None => spec.parts_pruned += 1,
-            }
+            spec.slices
+                .extend(unpruned.filter(|part| part.live_rows() > 0).map(|part| PartSlice::whole(&Arc::new(part))));
         }
+        let (parts, rows) = view.size();
+        spec.table_rows = rows;
+        spec.parts_pruned = parts - spec.slices.len();
         Ok(spec)
     }
 }

@@ -85,7 +85,9 @@ impl TableReader {
             by_part.entry(part).or_default().push((position.0, key));
         }
         let mut found = Vec::new();
-        for part in view.parts() {
+        let files =
+            Vec::from_iter(by_part.keys().filter_map(|id| if let PartId::File(id) = id { Some(*id) } else { None }));
+        for part in view.parts_among(&files) {
             if let Some(rows) = by_part.get(&part.id())
                 && let Some(part) = part.to_part().filter(|part| rows.iter().all(|row| row.0 < part.rows))
             {

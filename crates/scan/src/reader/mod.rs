@@ -7,7 +7,8 @@
 //! A read goes through these modules in order:
 //!
 //! 1. [`pins`] takes a snapshot, and keeps it readable while it is in use.
-//! 2. [`parts`] lists a table's parts with their two counts. For a look-up by key, [`keys`] finds the rows instead.
+//! 2. [`parts`] lists a table's parts with their two counts, and [`file_tree`] finds those in a range. For a look-up by key,
+//!    [`keys`] finds the rows instead.
 //! 3. [`context`] reads footers and vectors, and converts them to the snapshot's schema. [`entry`] defines what the
 //!    cache holds, and [`peers`] asks other nodes' caches for what this one lacks. [`in_flight`] bounds the
 //!    memory of the fetches that are under way.
@@ -26,6 +27,7 @@ mod cached_parts;
 mod context;
 mod copies;
 mod entry;
+mod file_tree;
 #[cfg(test)]
 mod formats;
 mod gathering;

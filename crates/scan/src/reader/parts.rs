@@ -4,19 +4,20 @@
 //! The list depends only on the table's last write and on its tablets. So queries that agree on those share one request
 //! (single-flight), and a table that has not changed needs none.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Bitmap, ColumnStats, File, Table, Tablet};
-use silt_core::{ColumnId, ColumnType, Extent, Lsn, PartId, Result, TableId, TabletId, Value};
+use silt_core::{ColumnId, ColumnType, Extent, FileId, Lsn, PartId, Result, TableId, TabletId, Value};
 use silt_delta::{ChunkView, DeltaClient, TabletView};
 use silt_host::Flight;
 use silt_host::stall::waiting_for;
 use silt_part::BLOCK_ROWS;
 
 use super::ReadSnapshot;
+use super::file_tree::FileTree;
 
 const MAX_TABLES_REMEMBERED: usize = 8192;
 
@@ -140,25 +141,61 @@ impl<'a> PartView<'a> {
 #[derive(Clone)]
 pub struct TableView {
     tablets: Arc<[Arc<Tablet>]>,
+    trees: Arc<[LazyTree]>,
+    sort_column: Option<ColumnId>,
     views: Arc<[TabletView]>,
 }
 
+/// It is shared by all the listings that have the same files for its tablet, and built by the first scan.
+type LazyTree = Arc<OnceLock<FileTree>>;
+
 impl TableView {
     pub fn parts(&self) -> impl Iterator<Item = PartView<'_>> {
-        self.parts_by_tablet().flatten()
+        self.parts_within(&|_| true)
+    }
+
+    /// Every chunk, and at least those files whose bounds of the sort column `may_match`. That must hold of any wider bounds too.
+    pub fn parts_within<'a>(
+        &'a self,
+        may_match: &'a (dyn Fn(&ColumnStats) -> bool + Sync),
+    ) -> impl Iterator<Item = PartView<'a>> {
+        self.trees().zip(self.views.iter()).flat_map(move |(tree, view)| with_chunks(tree.find(may_match), view))
+    }
+
+    /// Every chunk, and at least those of these files that the table has.
+    pub fn parts_among<'a>(&'a self, files: &'a [FileId]) -> impl Iterator<Item = PartView<'a>> {
+        self.tablets.iter().zip(self.views.iter()).flat_map(move |(tablet, view)| {
+            let found = match files.len() < tablet.files.len() {
+                true => files.iter().filter_map(|id| tablet.files.get(id)).map(Arc::as_ref).collect(),
+                false => tablet.files.values().map(Arc::as_ref).collect(),
+            };
+            with_chunks(found, view)
+        })
+    }
+
+    /// How many parts it has, and how many rows, dead or alive.
+    pub fn size(&self) -> (usize, u64) {
+        let of_files = self.trees().map(|tree| (tree.files, tree.rows));
+        let of_chunks = self.views.iter().flat_map(|view| &view.chunks).map(|chunk| (1, u64::from(chunk.rows)));
+        of_files.chain(of_chunks).fold((0, 0), |(parts, rows), more| (parts + more.0, rows + more.1))
     }
 
     /// The [newest value](newest_value) of the table's sort column, which the listing must have bounds for.
     pub fn newest(&self, column: ColumnId) -> Option<i64> {
-        newest_value(self.parts_by_tablet().map(|parts| parts.filter_map(|part| Some(&part.stats(column)?.max))))
+        newest_value(self.trees().zip(self.views.iter()).map(|(tree, view)| {
+            with_chunks(Vec::new(), view).filter_map(|chunk| Some(&chunk.stats(column)?.max)).chain(&tree.newest)
+        }))
     }
 
-    fn parts_by_tablet(&self) -> impl Iterator<Item = impl Iterator<Item = PartView<'_>>> {
-        self.tablets.iter().zip(self.views.iter()).map(|(tablet, view)| {
-            let files = tablet.files.values().filter(|file| file.rows > 0).map(|file| PartKind::File(file));
-            files.chain(view.chunks.iter().map(PartKind::Chunk)).map(move |kind| PartView { tablet: view, kind })
-        })
+    fn trees(&self) -> impl Iterator<Item = &FileTree> {
+        let trees = self.trees.iter().zip(self.tablets.iter());
+        trees.map(|(tree, tablet)| tree.get_or_init(|| FileTree::new(tablet, self.sort_column)))
     }
+}
+
+fn with_chunks<'a>(files: Vec<&'a File>, tablet: &'a TabletView) -> impl Iterator<Item = PartView<'a>> {
+    let kinds = files.into_iter().map(PartKind::File).chain(tablet.chunks.iter().map(PartKind::Chunk));
+    kinds.map(move |kind| PartView { tablet, kind })
 }
 
 /// Where a table's sort column has got to, given the maximum of each part of each tablet. It is `None` unless the column
@@ -179,6 +216,7 @@ struct PartListing {
     at: Lsn,
     last_write: Lsn,
     tablets: Arc<[Arc<Tablet>]>,
+    trees: Arc<[LazyTree]>,
     /// The columns that its chunks have bounds for. The set only grows, so that queries with different filters share.
     bounded: Arc<[ColumnId]>,
     views: Flight<Arc<[TabletView]>>,
@@ -196,9 +234,9 @@ impl PartListings {
         table: &Table,
         bounded: &[ColumnId],
     ) -> Result<TableView> {
-        let PartListing { tablets, views, .. } = self.find_or_ask(delta, snapshot, table, bounded);
+        let PartListing { tablets, trees, views, .. } = self.find_or_ask(delta, snapshot, table, bounded);
         let views = waiting_for(|| format!("the list of parts of table {}", table.name), views.wait()).await?;
-        Ok(TableView { tablets, views })
+        Ok(TableView { tablets, trees, sort_column: table.schema.order_by.first().copied(), views })
     }
 
     /// Returns the cached listing if it is valid for this snapshot, and otherwise starts a new request.
@@ -231,8 +269,13 @@ impl PartListings {
             let bounded = bounded.clone();
             Flight::new(async move { Ok(delta.describe(&catalog, table, at, &bounded).await?.into()) })
         };
-        let asked =
-            PartListing { at, last_write, tablets: catalog.tablets_of(table).cloned().collect(), bounded, views };
+        let tablets: Arc<[_]> = catalog.tablets_of(table).cloned().collect();
+        let tree_of = |(index, tablet): (usize, &Arc<Tablet>)| {
+            let known = known.filter(|known| known.tablets.get(index).is_some_and(|old| Arc::ptr_eq(old, tablet)));
+            known.map_or_else(LazyTree::default, |known| known.trees[index].clone())
+        };
+        let trees = tablets.iter().enumerate().map(tree_of).collect();
+        let asked = PartListing { at, last_write, tablets, trees, bounded, views };
         if known.is_none_or(|known| known.at <= at) {
             latest.insert(table.id, asked.clone());
         }

@@ -184,7 +184,7 @@ impl Loader {
     async fn load_changes_of(&self, hot: &HotTable, snapshot: &ReadSnapshot, holders: &dyn Holders) -> Result<()> {
         let Ok(table) = snapshot.table(hot.table.id) else { return Ok(()) };
         let view = self.reader.describe(snapshot, table, hot.sort_column().as_slice()).await?;
-        let is_big = view.parts().map(|part| u64::from(part.rows())).sum::<u64>() > SMALL_TABLE_ROWS;
+        let is_big = view.size().1 > SMALL_TABLE_ROWS;
         let own_part = |view: PartView<'_>| {
             let columns = hot.of_part(hot.sort_column().and_then(|column| view.stats(column)))?.columns;
             let part = view.to_part().filter(|part| part.live_rows() > 0)?;
