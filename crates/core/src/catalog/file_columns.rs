@@ -6,12 +6,16 @@
 //! A file from before data version 15 lists all of its columns, which may be thousands. But most nodes look at none, and queries
 //! only at those that they filter by. So they are kept encoded, in small groups, each of which is decoded when it is first
 //! used. They are stored and sent as a plain list.
+//!
+//! A node reads the whole catalog again with each manifest, and the log's leader may hold six of those at once. So equal lists share their memory.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::envelope::{decode_own, encoded_bytes};
 use crate::{ColumnId, ColumnType, Schema, Value};
@@ -72,6 +76,22 @@ impl FileColumns {
         groups.flat_map(|group| group.decoded.get_or_init(|| group.decode())).find(|stats| stats.id == id)
     }
 
+    /// An equal list that is in memory already, or else this one.
+    fn shared(self) -> Self {
+        static LISTS: Mutex<SharedLists> = Mutex::new(SharedLists { by_hash: BTreeMap::new(), sweep_at: 0 });
+        let hash = self.0.iter().fold(0, |hash, group| xxh3_64_with_seed(&group.encoded, hash));
+        let mut lists = LISTS.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = lists.by_hash.get(&hash).and_then(Weak::upgrade).map(Self).filter(|known| *known == self) {
+            return known;
+        }
+        if lists.by_hash.len() >= lists.sweep_at {
+            lists.by_hash.retain(|_, list| list.strong_count() > 0);
+            lists.sweep_at = 2 * lists.by_hash.len();
+        }
+        lists.by_hash.insert(hash, Arc::downgrade(&self.0));
+        self
+    }
+
     /// All of them, in order. This leaves none decoded.
     pub fn to_vec(&self) -> Vec<ColumnStats> {
         self.0.iter().flat_map(ColumnGroup::decode).collect()
@@ -93,8 +113,15 @@ impl ColumnGroup {
 
 impl From<Vec<ColumnStats>> for FileColumns {
     fn from(columns: Vec<ColumnStats>) -> Self {
-        Self(columns.chunks(GROUP_COLUMNS).map(ColumnGroup::of).collect())
+        Self(columns.chunks(GROUP_COLUMNS).map(ColumnGroup::of).collect()).shared()
     }
+}
+
+/// The lists that this process holds, by their hashes.
+struct SharedLists {
+    by_hash: BTreeMap<u64, Weak<[ColumnGroup]>>,
+    /// The entries of lists that have been dropped are removed when there are this many in all.
+    sweep_at: usize,
 }
 
 impl PartialEq for FileColumns {
@@ -133,6 +160,14 @@ mod tests {
             _ => Value::Bytes(id.to_string().into()),
         };
         ColumnStats { id: ColumnId(id), ty: ColumnType::BigInt, min, max: Value::Int(id.into()), nulls: id }
+    }
+
+    #[test]
+    fn a_list_that_is_read_twice_is_held_once() {
+        let list = |columns| FileColumns::from(Vec::from_iter((0..columns).map(column)));
+        let first = list(77);
+        let read_again: FileColumns = decode_own(&postcard::to_io(&first, Vec::new()).unwrap());
+        assert!(Arc::ptr_eq(&first.0, &read_again.0) && list(78) != first);
     }
 
     #[test]
