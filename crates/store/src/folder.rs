@@ -36,7 +36,7 @@ use silt_host::Random;
 
 /// The library hides files whose names end in `#` and digits.
 const DRAFT_PREFIX: &str = "draft#";
-/// A draft this old was left by a process that died.
+/// Where files cannot be locked, a draft this old was left by a process that died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
@@ -92,8 +92,7 @@ impl FolderStore {
         silt_host::disk::Folder::open(root)?;
         let root = Root::open(root)?;
         for entry in fs::read_dir(&root.path)?.flatten() {
-            let age = entry.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && age > Some(ABANDONED_AFTER) {
+            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && is_abandoned(&entry) {
                 fs::remove_file(entry.path()).ok();
             }
         }
@@ -109,6 +108,14 @@ impl FolderStore {
     }
 }
 
+/// A draft is locked for as long as its writer lives. A mistake loses nothing: that put cannot link its draft, and is tried again.
+fn is_abandoned(draft: &fs::DirEntry) -> bool {
+    let Ok(metadata) = draft.metadata() else { return false };
+    let is_old = metadata.modified().ok().and_then(|at| at.elapsed().ok()) > Some(ABANDONED_AFTER);
+    // An empty one may be just about to be locked.
+    is_old || (metadata.len() > 0 && fs::File::open(draft.path()).is_ok_and(|file| file.try_lock_shared().is_ok()))
+}
+
 fn failure(error: io::Error) -> Error {
     Error::Generic { store: "folder", source: error.into() }
 }
@@ -122,6 +129,7 @@ fn create(
 ) -> io::Result<bool> {
     let draft = root.join(format!("{DRAFT_PREFIX}{}", Random::from_os().next_u64()));
     let linked = fs::File::create_new(&draft).and_then(|mut file| {
+        file.try_lock().ok();
         payload.iter().try_for_each(|bytes| file.write_all(bytes))?;
         file.sync_all()?;
         // A delete may remove the folder again, while it is empty. Then the put fails, and is retried.
@@ -199,6 +207,17 @@ impl fmt::Display for FolderStore {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn opening_removes_the_drafts_of_dead_writers_only() {
+        let root = tempfile::tempdir().unwrap();
+        let [dead, live] = ["draft#1", "draft#2"].map(|name| root.path().join(name));
+        [&dead, &live].into_iter().for_each(|draft| fs::write(draft, "rows").unwrap());
+        let writer = fs::File::open(&live).unwrap();
+        writer.lock().unwrap();
+        FolderStore::open(root.path()).unwrap();
+        assert!(!dead.exists() && live.exists());
+    }
 
     #[tokio::test]
     async fn a_put_whose_name_could_not_be_synced_is_not_believed_when_it_is_tried_again() {

@@ -184,13 +184,14 @@ impl History {
         self.edits.back().map_or(self.edits_start, |(lsn, _)| *lsn)
     }
 
-    /// Forgets the entries up to the checkpoint, except for the latest of them that fit in the slack. Returns the last
-    /// LSN that it forgot.
-    pub fn trim(&mut self, checkpoint_lsn: Lsn, retention_bytes: u64, retention_entries: u64) -> Lsn {
+    /// Forgets the entries up to the checkpoint, except for the latest of them that fit in the slack and come after
+    /// `vacuumed_at`. Returns the last LSN that it forgot.
+    pub fn trim(&mut self, checkpoint_lsn: Lsn, vacuumed_at: Lsn, retention_bytes: u64, retention_entries: u64) -> Lsn {
         let at_checkpoint = self.totals_through(checkpoint_lsn);
         let checkpoint_lsn = checkpoint_lsn.min(self.end());
         while self.start < checkpoint_lsn
-            && (at_checkpoint.log_bytes - self.before_start.log_bytes > retention_bytes
+            && (self.start < vacuumed_at
+                || at_checkpoint.log_bytes - self.before_start.log_bytes > retention_bytes
                 || at_checkpoint.edit_bytes - self.before_start.edit_bytes > MAX_EDIT_BYTES
                 || checkpoint_lsn.0 - self.start.0 > retention_entries)
             && let Some(verdict) = self.entries.pop_front()

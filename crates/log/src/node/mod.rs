@@ -195,10 +195,10 @@ impl LogNodeState {
         tasks.spawn(wal.clone().keep_syncing());
         tasks.spawn(wal.clone().keep_watermark());
         tasks.spawn(wal.clone().keep_spares());
-        tasks.spawn(self.clone().catch_up(voting.clone(), wal));
+        tasks.spawn(self.clone().catch_up(voting.clone(), wal.clone()));
         tasks.spawn(self.clone().track_leader(voting.clone()));
         tasks.spawn(self.clone().report());
-        tasks.spawn(voting.clone().truncate());
+        tasks.spawn(voting.clone().truncate(wal));
         tasks.spawn(voting.clone().keep_appending(queue));
         tasks.spawn(voting.run_housekeeping());
         tasks.join_next().await.expect("there are tasks").map_err(Error::internal)?
@@ -387,7 +387,8 @@ impl Voting {
     }
 
     /// After each checkpoint, saves the state machine as of that checkpoint, and drops the entries before it.
-    async fn truncate(self: Arc<Self>) -> Result<()> {
+    async fn truncate(self: Arc<Self>, wal: Wal) -> Result<()> {
+        let mut erased_through = Lsn::ZERO;
         loop {
             sleep(self.settings.report_interval).await;
             let [saved, purged] = {
@@ -395,13 +396,15 @@ impl Voting {
                 let metrics = metrics.borrow();
                 [metrics.snapshot, metrics.purged].map(|last| Lsn(last.map_or(0, |last| last.index)))
             };
+            let vacuumed_at = self.applier.applied().state().catalog().history.vacuumed_at;
             let (unsaved, through) = {
                 let mut applied = self.applier.applied();
                 metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);
                 metrics::gauge!("silt_log_lsn").set(applied.state().lsn().0 as f64);
                 applied.keys.trim();
                 let unsaved = applied.state().catalog().checkpoint.as_ref().is_some_and(|it| it.lsn > saved);
-                (unsaved, applied.history.trim(saved, self.settings.retention_bytes, self.settings.budget_entries / 8))
+                let LogSettings { retention_bytes, budget_entries, .. } = self.settings;
+                (unsaved, applied.history.trim(saved, vacuumed_at, retention_bytes, budget_entries / 8))
             };
             if unsaved {
                 self.raft.trigger().snapshot().await.map_err(Error::internal)?;
@@ -409,6 +412,9 @@ impl Voting {
             if through > purged {
                 self.peers.purging_through.store(through.0, Ordering::SeqCst);
                 self.raft.trigger().purge_log(through.0).await.map_err(Error::internal)?;
+            }
+            if vacuumed_at > erased_through && wal.erase_through(vacuumed_at.0).await? {
+                erased_through = vacuumed_at;
             }
         }
     }

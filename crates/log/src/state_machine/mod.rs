@@ -52,6 +52,7 @@ use self::sources::SourceShares;
 use self::steady_clock::SteadyClock;
 pub(crate) use self::steady_clock::Tenure;
 use crate::bounds::DdlAccount;
+use crate::maintenance::{HistoryCommand, Maintenance};
 use crate::proposal::{Command, Decision, ProposalHeader, Reply};
 use crate::{DeltaUse, Snapshot, StagingId};
 
@@ -228,6 +229,9 @@ impl StateMachine {
             return (reply, decisions);
         }
         self.last_ddl.start_if_asked(self.lsn, header.command.commits());
+        if matches!(header.command, Command::Maintain(Maintenance::History(HistoryCommand::NoteVacuum(_)))) {
+            self.replies.forget_files();
+        }
         let reply = match header.command {
             Command::Commit(commits) => Reply::Commit(self.decide_commits(&commits, &mut decisions)),
             Command::Stage(piece) => Reply::Stage(self.decide_piece(piece, &mut decisions)),

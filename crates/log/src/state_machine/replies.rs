@@ -53,6 +53,20 @@ impl Replies {
         self.forget_through(Lsn::ZERO);
     }
 
+    /// Leaves out the edits that describe files, whose bounds may be an erased row's values. No proposer reads those.
+    pub fn forget_files(&mut self) {
+        let has_files = |edit: &Edit| matches!(edit, Edit::AnnounceOutput { .. } | Edit::AnnounceLoad { .. });
+        for (id, reply) in &self.by_id.clone() {
+            if let Reply::Maintain(Ok(accepted)) = &**reply
+                && accepted.edits.iter().any(has_files)
+            {
+                let mut accepted = accepted.clone();
+                accepted.edits.retain(|edit| !has_files(edit));
+                self.by_id.insert(*id, Reply::Maintain(Ok(accepted)).into());
+            }
+        }
+    }
+
     /// Drops the replies up to `stale`, and as many more as it takes to fit the capacity.
     pub fn forget_through(&mut self, stale: Lsn) {
         while self.oldest_first.front().is_some_and(|(lsn, _)| *lsn <= stale || self.oldest_first.len() > self.capacity)

@@ -63,6 +63,11 @@ pub(super) enum CacheItem {
 }
 
 impl PartCacheKey {
+    /// The disk cache has checked that this build encoded it.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
     /// Whether its value may be used after a restart. Only what is in the store has a name that is safe for that.
     pub fn lasts(&self) -> bool {
         let grows = matches!(self.item, CacheItem::Tombstones | CacheItem::OlderTombstones { .. });

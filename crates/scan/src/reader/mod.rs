@@ -28,6 +28,7 @@ mod context;
 mod copies;
 mod entry;
 mod file_tree;
+mod erasure;
 #[cfg(test)]
 mod formats;
 mod gathering;
@@ -112,6 +113,7 @@ struct ReaderState {
     random: Random,
     cache: PartCache,
     cache_bytes: u64,
+    scrub_interval: Duration,
     copies: Option<ObjectCopies>,
     copied_tablets: Mutex<HashSet<TabletId>>,
     in_flight: InFlight,
@@ -160,6 +162,7 @@ impl TableReader {
             prefixes: Prefixes::new(cache.clone()),
             cache,
             cache_bytes: size.memory_bytes + size.disk_bytes,
+            scrub_interval: size.scrub_interval,
             copies,
             copied_tablets: Mutex::default(),
             in_flight: InFlight::new(size.in_flight_bytes),
@@ -299,8 +302,16 @@ impl TableReader {
         self.0.latest.clone()
     }
 
-    /// Evicts retired parts from the cache every few seconds, until the future is dropped.
+    /// Evicts retired parts from the cache, until the future is dropped.
     pub async fn sweep(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.sweep_memory() => never,
+            never = self.keep_scrubbing() => never,
+        }
+    }
+
+    async fn sweep_memory(&self) -> Infallible {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.0.usage.sweep();

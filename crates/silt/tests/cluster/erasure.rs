@@ -1,14 +1,14 @@
-//! After `DELETE`, `VACUUM FULL` and the expiry of history, no object has a trace of the row.
+//! After `DELETE`, `VACUUM FULL` and the expiry of history, no object and no node's disk has a trace of the row.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use silt_part::index::IndexReader;
 
 use crate::damage::files_in;
 use crate::feed::under_stream;
-use crate::harness::{Cluster, check, eventually, rows};
+use crate::harness::{Cluster, Node, check, eventually, rows, rows_with_retry};
 
 /// It sorts last, so it is also a bound of its file.
 const VICTIM: &str = "zz-victim";
@@ -90,4 +90,52 @@ async fn an_erased_row_leaves_no_trace_even_in_a_restored_cluster() {
     })
     .await;
     assert_eq!(rows(&client, "SELECT count(*), (SELECT count(*) FROM quiet) FROM players").await, ["5000|500"]);
+}
+
+/// The nodes that have this text in any of their files.
+fn nodes_with(text: &str, nodes: &[Node]) -> BTreeSet<String> {
+    let has_it = |path: &PathBuf| {
+        let bytes = std::fs::read(path).unwrap_or_default();
+        let mut keys = Vec::new();
+        if let Ok(index) = IndexReader::from_bytes(bytes.clone().into()) {
+            index.for_each(|key, _| keys.extend(key)).ok();
+        }
+        [bytes, keys].iter().any(|bytes| String::from_utf8_lossy(bytes).contains(text))
+    };
+    nodes.iter().filter(|node| files_in(&node.dir).iter().any(has_it)).map(|node| node.name.clone()).collect()
+}
+
+#[tokio::test]
+async fn an_erased_row_leaves_the_disks_of_an_idle_cluster_and_of_nodes_that_were_away() {
+    const BYSTANDER: &str = "yy-bystander";
+    let cluster = Cluster::with(&["--set=cache.scrub_interval=2s"]).await;
+    let (clients, nodes) = ([cluster.client(0).await, cluster.client(1).await], cluster.status().await.nodes);
+    for (table, name) in [("players", VICTIM), ("others", BYSTANDER)] {
+        rows(&clients[0], &format!("CREATE TABLE {table} (name TEXT PRIMARY KEY)")).await;
+        rows(&clients[0], &format!("INSERT INTO {table} VALUES ('{name}'), ('another')")).await;
+    }
+    rows(&clients[0], "CHECKPOINT").await;
+    for client in &clients {
+        rows(client, "SELECT * FROM players; SELECT * FROM others").await;
+    }
+    eventually("every node to have the row", async || (nodes_with(VICTIM, &nodes).len() == nodes.len()).then_some(()))
+        .await;
+
+    let leader = cluster.leader().await;
+    let away = [if leader == "log-1" { "log-2" } else { "log-1" }, "delta-2", "query-2"];
+    for node in away {
+        cluster.kill(node).await;
+    }
+    rows_with_retry(&clients[0], "DELETE FROM players WHERE name > 'z'").await;
+    rows_with_retry(&clients[0], "VACUUM FULL players").await;
+    cluster.up().await;
+    eventually("every trace to go", async || nodes_with(VICTIM, &nodes).is_empty().then_some(())).await;
+
+    let cache = files_in(&cluster.dir.join("query-1/cache"));
+    let mut segments = cache.iter().filter(|path| path.extension().is_some_and(|kind| kind == "records"));
+    assert!(segments.any(|path| String::from_utf8_lossy(&std::fs::read(path).unwrap()).contains(BYSTANDER)));
+    cluster.silt(&["down", "--now"]).await;
+    cluster.up().await;
+    let both = "SELECT name FROM players UNION ALL SELECT name FROM others ORDER BY 1";
+    assert_eq!(rows(&cluster.client(1).await, both).await, ["another", "another", BYSTANDER]);
 }

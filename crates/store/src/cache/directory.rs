@@ -62,6 +62,13 @@ impl Directory {
         self.segments[place.segment as usize].hashes.push(hash);
     }
 
+    /// The segment's sequence number, and the hash and place of each record that can still be found in it.
+    pub fn records_in(&self, segment: u32) -> (u64, Vec<(u64, RecordPlace)>) {
+        let SegmentState { sequence, hashes, .. } = &self.segments[segment as usize];
+        let records = hashes.iter().filter_map(|&hash| Some((hash, self.peek(hash)?)));
+        (*sequence, records.filter(|(_, place)| place.segment == segment).collect())
+    }
+
     /// Forgets a record, unless its value has since been written to another segment.
     pub fn remove(&mut self, hash: u64, segment: u32) {
         if self.peek(hash).is_some_and(|place| place.segment == segment) {

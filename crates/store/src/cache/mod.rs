@@ -9,6 +9,7 @@
 mod copies;
 mod directory;
 mod saving;
+mod scrub;
 mod segment;
 mod spill;
 mod threads;
@@ -18,6 +19,7 @@ use std::hash::Hash;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -70,6 +72,8 @@ silt_core::settings! {
         /// Memory for data on its way to the cache, and for what scans have read ahead. A node derives it from
         /// `--memory`.
         pub in_flight_bytes: u64 = 512 * MIB,
+        /// How often the cache's disk is cleared of files that no table has any more, once the cluster has had a `VACUUM FULL`.
+        pub scrub_interval: Duration = Duration::from_secs(3600),
     }
 }
 

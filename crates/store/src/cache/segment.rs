@@ -59,6 +59,15 @@ pub(super) fn value_of<'a>(mut record: &'a [u8], key: &[u8]) -> Option<&'a [u8]>
     record.strip_prefix(key).filter(|_| is_intact && has_length)
 }
 
+/// The key that a record claims to have. Its checksum is not checked.
+pub(super) fn read_key(records: &File, place: RecordPlace) -> Option<Vec<u8>> {
+    let start =
+        DiskFile::read_at(records, place.offset.into(), LEAST_ROOM_BYTES.min(place.length.into()) as usize).ok()?;
+    let mut rest = start.get(CHECKSUM_BYTES..)?;
+    let length = rest.try_get_u32_le().ok()?;
+    rest.get(..length as usize).map(<[u8]>::to_vec)
+}
+
 /// A folder of segments. Every call blocks.
 pub(super) struct SegmentFolder {
     pub folder: PathBuf,
@@ -106,6 +115,11 @@ impl SegmentFolder {
     pub fn read_record(&self, place: RecordPlace) -> Result<Vec<u8>> {
         let [records, _] = self.paths(place.segment);
         DiskFile::read_at(&File::open(records)?, place.offset.into(), place.length as usize)
+    }
+
+    pub fn open_records(&self, segment: u32) -> Result<File> {
+        let [records, _] = self.paths(segment);
+        File::options().read(true).write(true).open(records)
     }
 
     pub fn can_hold(&self, record: &[u8]) -> bool {

@@ -45,10 +45,10 @@ const READING_THREADS: usize = 4;
 pub(super) struct Spill<K, V> {
     pub lasts: fn(&K) -> bool,
     process: u64,
-    segments: SegmentFolder,
-    directory: Mutex<Directory>,
+    pub segments: SegmentFolder,
+    pub directory: Mutex<Directory>,
     /// It is locked for the whole of a write.
-    open: Mutex<Option<OpenSegment>>,
+    pub open: Mutex<Option<OpenSegment>>,
     /// The values that wait to be written, by their stored keys.
     waiting: Mutex<HashMap<Vec<u8>, V>>,
     waiting_bytes: ByteBudget,
@@ -194,6 +194,12 @@ impl<K: CacheKey, V: Cached> Spill<K, V> {
 
     fn is_hung(&self) -> bool {
         self.late_reads.used_bytes() > 0
+    }
+
+    /// The encoding of the key itself, if this process could have stored it so.
+    pub fn key_in<'a>(&self, stored_key: &'a [u8]) -> Option<&'a [u8]> {
+        let prefix = |process: Option<u64>| postcard::to_stdvec(&(DATA_VERSION, PROTOCOL_VERSION, process)).ok();
+        [None, Some(self.process)].into_iter().find_map(|process| stored_key.strip_prefix(&prefix(process)?[..]))
     }
 
     fn stored_key(&self, key: &K) -> Vec<u8> {

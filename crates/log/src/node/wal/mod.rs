@@ -8,6 +8,7 @@
 //! more entries share a sync. After any failed write the node stops, because a sync that has failed once may later
 //! report a false success. For the same reason, the next start writes the last file again.
 
+mod erasure;
 mod segment_file;
 mod segments;
 mod spares;

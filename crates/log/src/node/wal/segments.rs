@@ -253,6 +253,45 @@ impl Segments {
         Ok(self.disk.sync_names()?)
     }
 
+    /// Cuts every file down to the log's entries, which begin with `first` and lie at `places`. Returns where they lie then.
+    /// Purged entries after `index` may stay.
+    ///
+    /// The first file is replaced by a copy of its end. After a crash both may be there, and opening takes the later one.
+    pub fn erase_through(
+        &mut self,
+        index: u64,
+        first: u64,
+        mut places: Vec<EntryLocation>,
+    ) -> Result<Vec<EntryLocation>> {
+        if places.is_empty() {
+            self.spares.add(self.files.drain(..).collect());
+        }
+        let mut rest = &mut places[..];
+        for segment in &mut self.files {
+            let own;
+            (own, rest) = rest.split_at_mut(rest.partition_point(|place| Arc::ptr_eq(&place.segment, segment)));
+            let mut end = own.last().map_or(0, |place| place.offset + u64::from(place.size_bytes));
+            if let Some(start) = own.first().map(|place| place.offset).filter(|_| segment.first <= index) {
+                let (mask, copy) = (segment.mask, name(first, segment.mask));
+                end -= start;
+                self.disk.replace(&copy, &segment.file.read_at(start, end as usize)?)?;
+                let file = self.disk.open(&copy)?.ok_or_else(|| Error::corrupt("a segment has vanished"))?;
+                let old = std::mem::replace(segment, Arc::new(Segment { first, mask, file }));
+                own.iter_mut()
+                    .for_each(|place| *place = segment.place(place.offset - start, place.size_bytes as usize));
+                // It must not come back with entries that are truncated later.
+                self.disk.remove(&old.name())?;
+                self.disk.sync_names()?;
+            } else if segment.file.size_bytes()? > end {
+                segment.file.truncate(end)?;
+                segment.file.sync()?;
+            }
+            (self.size_bytes, self.stale_bytes) = (end, 0);
+        }
+        self.spares.reuse_from(self.files.front().map_or(first, |segment| segment.first));
+        Ok(places)
+    }
+
     /// Makes spares of the files that hold nothing after `index`.
     pub fn release_through(&mut self, index: u64) {
         let spent = self.files.iter().skip(1).take_while(|segment| segment.first <= index + 1).count();

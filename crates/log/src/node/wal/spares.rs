@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -28,8 +29,13 @@ const REMOVAL_PAUSE: Duration = Duration::from_millis(200);
 pub(super) struct Spares {
     spent: Mutex<Vec<Arc<Segment>>>,
     has_spent: Notify,
-    /// Oldest first.
-    ready: Mutex<VecDeque<(Instant, String)>>,
+    /// Oldest first, each by the index that its segment began with.
+    ready: Mutex<VecDeque<(Instant, u64)>>,
+    first_reusable: AtomicU64,
+}
+
+fn spare_name(first: u64) -> String {
+    format!("{PREFIX}{first}")
 }
 
 impl Spares {
@@ -41,7 +47,13 @@ impl Spares {
 
     /// The newest, so that those which are not needed grow old.
     pub fn take(&self) -> Option<String> {
-        self.ready.lock().pop_back().map(|(_, name)| name)
+        let newest = self.ready.lock().pop_back_if(|(_, first)| *first >= self.first_reusable.load(Relaxed));
+        newest.map(|(_, first)| spare_name(first))
+    }
+
+    /// Segments that began before this index may hold an erased row, so they are left to grow old.
+    pub fn reuse_from(&self, index: u64) {
+        self.first_reusable.store(index, Relaxed);
     }
 
     /// Turns spent segments into spares, and removes unused spares. It runs apart from syncing, because removing a
@@ -60,18 +72,17 @@ impl Spares {
                 continue;
             }
             let set_aside = move || {
-                unused.iter().try_for_each(|(_, name)| disk.remove(name))?;
+                unused.iter().try_for_each(|&(_, first)| disk.remove(&spare_name(first)))?;
                 // A read that began before the purge still holds its file, and must find there what it expects.
                 let (free, held): (Vec<_>, _) = spent.into_iter().partition(|it| Arc::strong_count(it) == 1);
                 held.iter().try_for_each(|segment| disk.remove(&segment.name()))?;
                 let rename = |segment: Arc<Segment>| {
-                    let spare = format!("{PREFIX}{}", segment.first);
-                    disk.rename(&segment.name(), &spare).map(|()| spare)
+                    disk.rename(&segment.name(), &spare_name(segment.first)).map(|()| segment.first)
                 };
                 free.into_iter().map(rename).collect::<std::io::Result<Vec<_>>>()
             };
-            let names = host.cores.foreground(set_aside).await?;
-            self.ready.lock().extend(names.into_iter().map(|name| (Instant::now(), name)));
+            let firsts = host.cores.foreground(set_aside).await?;
+            self.ready.lock().extend(firsts.into_iter().map(|first| (Instant::now(), first)));
         }
     }
 }

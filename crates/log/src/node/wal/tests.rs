@@ -137,3 +137,46 @@ async fn what_a_segment_held_before_is_never_taken_for_an_entry() {
     file.write_at(forgery.len() as u64 / 2, &forgery[forgery.len() / 2..]).unwrap();
     assert_eq!(contents(&mut open(&world, &disk.copy(), ids[4]).await).await, ids[5..11]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn erased_entries_leave_every_file_and_the_others_outlive_a_crash() {
+    for seed in 0..60 {
+        let world = World::new(seed);
+        let below = |bound: usize| world.random.next_u64() as usize % bound;
+        let (mut disk, mut ids, mut purged) = (world.disk(), Vec::new(), 0);
+        let mut wal = open(&world, &disk, genesis()).await;
+        for round in 0..30 {
+            for _ in 0..=below(3) {
+                // Each has a term of its own, so that no entry's text is a part of another's.
+                let next = (1..=1 + below(4)).map(|ahead| (ids.len() + ahead) as u64);
+                let next = Vec::from_iter(next.map(|index| log_id(1000 + index, index)));
+                assert!(append(&mut wal, &next).await);
+                ids.extend(next);
+            }
+            purged += 1 + below(ids.len() - purged);
+            purge(&mut wal, ids[purged - 1]).await;
+            if round % 3 < 2 {
+                continue;
+            }
+            assert!(!wal.erase_through(purged as u64 + 1).await.unwrap());
+            let erased = purged - below(2);
+            assert!(wal.erase_through(erased as u64).await.unwrap());
+            if below(2) == 0 {
+                disk = disk.crash();
+                wal = open(&world, &disk, ids[purged - 1]).await;
+                assert!(wal.erase_through(erased as u64).await.unwrap());
+            }
+            // This must not take a spare that has an erased entry.
+            let index = ids.len() as u64 + 1;
+            ids.push(log_id(1000 + index, index));
+            assert!(append(&mut wal, &ids[ids.len() - 1..]).await);
+            timeout(Duration::from_secs(90), wal.clone().keep_spares()).await.unwrap_err();
+
+            let bytes = disk.list().unwrap().into_iter().flat_map(|name| disk.read(&name).unwrap().unwrap());
+            let text = String::from_utf8_lossy(&Vec::from_iter(bytes)).into_owned();
+            let is_on_disk = |id: &LogId| text.contains(&id.to_string());
+            assert!(!ids[..erased].iter().any(is_on_disk) && ids[purged..].iter().all(is_on_disk), "seed {seed}");
+            assert_eq!(contents(&mut wal).await, ids[purged..]);
+        }
+    }
+}
