@@ -685,6 +685,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 **History and backups**
 - [History as kept checkpoints](kept-checkpoints.md): snapshots, clones, backups and erasure
 - [How long an erased row stays on nodes' disks](erasure-on-disks.md)
+- [The history of queries, and cancelling from another node](query-history.md)
 - [A cluster from its bucket alone](restore-in-place.md)
 
 **Real stores**

@@ -94,7 +94,8 @@ class Attempt:
         self.folder.chmod(0o755)  # PostgreSQL runs as another user.
         main = "harness" if len(cases) == 1 else "shared_servers"
         line = [*ISOLATED, sys.executable, "-Buc", f"import {main}; {main}.main()", self.folder / "verdicts", *(it.name for it in cases)]
-        environment = {**os.environ, "TMPDIR": str(self.folder), "PYTHONPATH": str(HERE)}
+        # Many cases count objects, or copy a cluster that must be idle.
+        environment = {"SILT_NO_QUERY_HISTORY": "1", **os.environ, "TMPDIR": str(self.folder), "PYTHONPATH": str(HERE)}
         with open(self.folder / "output", "w") as output:
             streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
             self.process = subprocess.Popen(line, cwd=self.folder, env=environment, start_new_session=True, **streams)

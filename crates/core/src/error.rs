@@ -257,6 +257,7 @@ sql_states! {
     OUT_OF_SEQUENCE = b"55000",
     OBJECT_IN_USE = b"55006",
     CANCELLED = b"57014",
+    WARNING = b"01000",
     SHUTTING_DOWN = b"57P01",
     IO_ERROR = b"58030",
     UNDEFINED_FILE = b"58P01",

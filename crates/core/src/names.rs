@@ -18,6 +18,7 @@ pub const DATABASE: &str = "silt";
 pub const PUBLIC_SCHEMA: &str = "public";
 /// The schemas whose tables describe the database itself. They are not in the catalog, and cannot be changed.
 pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "silt"];
+const QUERY_HISTORY: (&str, &str) = ("silt", "query_history");
 /// What a session calls the schema of its own temporary tables.
 pub const OWN_TEMPORARY_SCHEMA: &str = "pg_temp";
 
@@ -37,6 +38,15 @@ pub struct RelationName {
 impl RelationName {
     pub fn new(schema: impl Into<String>, name: impl Into<String>) -> Self {
         Self { schema: schema.into(), name: name.into() }
+    }
+
+    /// The one system table that is stored as users' tables are.
+    pub fn query_history() -> Self {
+        Self::new(QUERY_HISTORY.0, QUERY_HISTORY.1)
+    }
+
+    pub fn is_query_history(&self) -> bool {
+        (self.schema(), self.name()) == QUERY_HISTORY
     }
 
     pub fn schema(&self) -> &str {
@@ -102,6 +112,10 @@ pub struct WrittenName {
 }
 
 impl WrittenName {
+    pub fn is_query_history(&self) -> bool {
+        self.schema.as_deref().is_some_and(|schema| (schema, &*self.name) == QUERY_HISTORY)
+    }
+
     /// Reads `name`, `schema.name` or `database.schema.name`.
     pub fn from_parts(parts: &[impl AsRef<str>]) -> Result<Self> {
         let parts = Vec::from_iter(parts.iter().map(AsRef::as_ref));

@@ -139,6 +139,11 @@ fn owned_acl(catalog: &Catalog, actor: RoleId, object: &Object) -> Result<Acl> {
     if matches!(object, Object::Relation(name) if !catalog.names.contains_key(name)) {
         return Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("{object} does not exist")));
     }
+    if let Object::Relation(name) = object
+        && name.is_query_history()
+    {
+        refuse_system_schema(name.schema())?;
+    }
     if let Object::Namespace(name) = object {
         refuse_system_schema(name)?;
         catalog

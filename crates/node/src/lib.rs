@@ -6,6 +6,7 @@
 
 mod credentials;
 pub mod memory;
+mod node_metrics;
 mod roles;
 mod serving;
 pub mod settings;

@@ -11,24 +11,32 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use silt_activity::{ClusterSessions, QueryHistory};
 use silt_core::NodeName;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_host::grpc;
 use silt_host::memory::{Governor, QueryNodeMemory};
+use silt_host::rpc::Routes;
 use silt_log::{LogClient, Maintenance, Report};
+use silt_postgres::SessionServices;
+use silt_query::Engine;
 use silt_scan::reader::TableReader;
 use silt_store::ExternalStores;
+use silt_txn::TransactionManager;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::credentials::{Credentials, set_first_password};
 use crate::memory::MemoryLimit;
+use crate::node_metrics::NodeMetrics;
 use crate::roles::{DeltaRole, LogRole, Node, QueryResources, QueryRole};
 use crate::settings::{Settings, report};
 use crate::vitals::{NodeStatus, Vitals};
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
+const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A delta node leaves this in its folder when it has retired, which tells that from a crash.
 pub const RETIRED_FILE: &str = "retired";
 
@@ -121,6 +129,8 @@ impl RunningNode {
         let QueryRole { engine, fleet, transactions, running } =
             self.node.start_query(log.clone(), reader.clone(), resources, &mut routes)?;
         engine.fetch_settings_with(report::fetcher()?);
+        let services = self.session_services(&engine, &transactions, &mut routes)?;
+        let query_history = services.query_history.clone();
         let distribution = engine.distribute(&self.node.host, fleet, &mut routes);
 
         let member = {
@@ -151,22 +161,17 @@ impl RunningNode {
         }
         let serving = async {
             let security = self.credentials.clients.clone();
-            let clients = silt_postgres::serve(
-                sql,
-                self.node.member.name.clone(),
-                engine.clone(),
-                transactions,
-                postgres,
-                security,
-                self.stop.clone(),
-            );
+            let clients = silt_postgres::serve(sql, services, postgres, security, self.stop.clone());
             let peers = async {
                 self.stop.cancelled().await;
                 distribution.hand_over(rosters.leave_timeout).await;
             };
             tokio::join!(clients, peers);
+            timeout(LAST_WRITE_TIMEOUT, query_history.finish()).await.ok();
             distribution.finish_tasks().await;
         };
+        let history = query_history.clone();
+        let writing_history = AbortOnDropHandle::new(tokio::spawn(async move { history.keep_writing().await }));
         tokio::select! {
             () = serving => {}
             outcome = grpc::serve(rpc, routes, distribution.service()) => outcome?,
@@ -174,10 +179,34 @@ impl RunningNode {
             never = distribution.keep_warm() => match never {},
             never = distribution.release_ended_tasks() => match never {},
             never = log.keep_reporting(report) => match never {},
+            Ok(never) = writing_history => match never {},
             never = running => match never {},
         }
         self.leave(&log).await;
         Ok(())
+    }
+
+    fn session_services(
+        &self,
+        engine: &Engine,
+        transactions: &TransactionManager,
+        routes: &mut Routes,
+    ) -> Result<SessionServices> {
+        let Node { host, member, settings, .. } = self.node.clone();
+        let node = member.name.clone();
+        let cluster_sessions = ClusterSessions::serve(host, member, engine.log().clone(), routes);
+        engine.supply_tables(vec![
+            ("sessions", Box::new(cluster_sessions.clone())),
+            ("metrics", Box::new(NodeMetrics::new()?)),
+        ]);
+        let query_history = QueryHistory::new(node.clone(), transactions.clone(), settings.query_history);
+        Ok(SessionServices {
+            node,
+            engine: engine.clone(),
+            transactions: transactions.clone(),
+            cluster_sessions,
+            query_history,
+        })
     }
 
     /// Without this it stays listed for a while, as down; that is no reason to wait for a quorum.

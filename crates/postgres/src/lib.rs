@@ -11,7 +11,7 @@ mod session;
 mod settings;
 mod wire;
 
-pub use self::listener::serve;
+pub use self::listener::{SessionServices, serve};
 pub use self::session::ClientSecurity;
 pub use self::settings::PostgresSettings;
 pub use self::wire::ClientTls;

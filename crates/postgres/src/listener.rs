@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use silt_activity::{ClusterSessions, QueryHistory};
 use silt_core::NodeName;
 use silt_query::Engine;
 use silt_statements::SqlWriter;
@@ -41,13 +42,20 @@ impl Strangers {
     }
 }
 
+/// What sessions use of their node.
+pub struct SessionServices {
+    pub node: NodeName,
+    pub engine: Engine,
+    pub transactions: TransactionManager,
+    pub cluster_sessions: ClusterSessions,
+    pub query_history: QueryHistory,
+}
+
 /// Serves SQL until `drain` is cancelled. Then each session is closed as soon as it is between transactions, and this
 /// returns when none is left or their time is up.
 pub fn serve(
     listener: TcpListener,
-    node: NodeName,
-    engine: Engine,
-    transactions: TransactionManager,
+    SessionServices { node, engine, transactions, cluster_sessions, query_history }: SessionServices,
     settings: PostgresSettings,
     security: ClientSecurity,
     drain: CancellationToken,
@@ -57,6 +65,8 @@ pub fn serve(
             node,
             engine,
             transactions,
+            cluster_sessions,
+            query_history,
             past_catalogs: Default::default(),
             sql_writer: SqlWriter::default(),
             budgets: SessionBudgets::new(&settings),

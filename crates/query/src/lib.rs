@@ -25,7 +25,7 @@ pub use self::planner::{
     returns_set, table_named,
 };
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
-pub use self::system::{FetchSettings, visit_regclass_names};
+pub use self::system::{Cell, FetchSettings, RowSource, SuppliedTable, SystemRow, visit_regclass_names};
 pub use silt_exec::distributed::Distribution;
 pub use silt_exec::distributed::Fleet;
 pub use silt_exec::runtime::ParsePermit;

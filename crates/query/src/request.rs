@@ -6,6 +6,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
 use datafusion::catalog::TableProvider;
 use datafusion::sql::sqlparser::ast;
+use silt_core::access::RoleId;
 use silt_core::catalog::Catalog;
 use silt_core::names::WrittenName;
 use silt_core::{ColumnType, RelationName, Schema};
@@ -91,6 +92,11 @@ impl QueryScope {
             unchecked_read: None,
             refusals: None,
         }
+    }
+
+    /// An old snapshot shows only what the role could see then, and still can.
+    pub(crate) fn has_rights_of(&self, role: RoleId, other: RoleId) -> bool {
+        self.present.iter().chain([&self.catalog]).all(|catalog| catalog.access.has_rights_of(role, other))
     }
 }
 

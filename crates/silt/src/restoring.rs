@@ -26,7 +26,8 @@ pub async fn fill_store(backup: Store, snapshot: Option<u64>, store: &Store) -> 
 pub fn describe(what: &str, point: &RestorePoint) {
     let state = point.state();
     println!("{what} goes up to {point}.");
-    println!("  It has every transaction up to then, whole (tables: {}).", state.catalog.tables.len());
+    let tables = state.catalog.tables.values().filter(|table| !table.name.is_query_history()).count();
+    println!("  It has every transaction up to then, whole (tables: {tables}).");
     println!("  All that came later is lost: writes and DDL, and also each REVOKE and change of password.");
     println!("  Writers must resend from their sequence in silt.sources (sources: {}).", state.sources.len());
     println!("  SERIAL and identity columns skip ahead.");

@@ -307,6 +307,10 @@ impl Access {
     }
 
     pub fn check_relation(&self, role: RoleId, name: &RelationName, wanted: Privileges) -> Result<()> {
+        // Other roles read their own rows of it, which takes no privilege. Not even `pg_write_all_data` may change it.
+        if name.is_query_history() && !self.is_superuser(role) {
+            return Err(denied(format!("permission denied for relation {name}: this needs SUPERUSER")));
+        }
         self.require(self.has(role, self.relation(name), wanted), role, format_args!("relation {name}"), wanted)
     }
 

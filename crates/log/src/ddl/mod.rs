@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{AccessEdit, Acl, Object, Privileges, RoleId};
-use silt_core::catalog::{Catalog, Edit, MemberState, Relation, Role, Table, View};
+use silt_core::catalog::{Catalog, Edit, MemberState, Relation, Role, Table, View, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::no_such_relation;
 use silt_core::{Error, Lsn, NodeName, RelationName, Result, Schema, TableId};
@@ -152,6 +152,11 @@ impl Ddl {
         let access = &catalog.access;
         let exists = |name: &RelationName| catalog.names.contains_key(name);
         let check_owner = |name: &RelationName| access.check_owner(role, &Object::Relation(name.clone()));
+        if let Some(name) = self.target().filter(|name| name.is_query_history() && exists(name))
+            && !matches!(self, Self::Truncate { .. })
+        {
+            refuse_system_schema(name.schema())?;
+        }
         match self {
             Self::CreateView { name, or_replace: true, .. } if exists(name) => check_owner(name),
             Self::CreateTable { name, .. } | Self::CreateView { name, .. } => {
@@ -191,7 +196,9 @@ impl Ddl {
                 Ok(vec![])
             }
             Self::CreateTable { name, schema, tablets, .. } => {
-                check_free(catalog, name)?;
+                if exists(name) || !name.is_query_history() {
+                    check_free(catalog, name)?;
+                }
                 check_schema(name, schema)?;
                 let replicas = place(catalog, tablets.unwrap_or(1))?;
                 Ok(vec![Edit::CreateTable {

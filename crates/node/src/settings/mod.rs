@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use silt_activity::QueryHistorySettings;
 use silt_core::settings::{Configurable, ReportedSetting, Setting};
 use silt_delta::{DeltaClientSettings, DeltaSettings};
 use silt_fold::{FoldSettings, HistorySettings, LoadSettings, RosterSettings};
@@ -39,6 +40,8 @@ silt_core::settings! {
         pub fold: FoldSettings = FoldSettings::default(),
         /// What is kept of the past.
         pub history: HistorySettings = HistorySettings::default(),
+        /// The history of queries.
+        pub query_history: QueryHistorySettings = QueryHistorySettings::default(),
         /// `COPY` from and to object storage.
         pub load: LoadSettings = LoadSettings::default(),
         /// The replica groups of the query nodes, and how nodes join and leave them.

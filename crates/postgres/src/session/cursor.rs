@@ -133,6 +133,18 @@ impl ResultCursor {
         Ok(bytes < max_bytes)
     }
 
+    /// Computes all the rows, and gives them up.
+    pub async fn take_batches(&mut self, max_bytes: usize) -> Result<Vec<RecordBatch>> {
+        if !self.read_ahead(max_bytes).await? {
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the result is too large for a query of this kind"));
+        }
+        self.batches.by_ref().try_collect().await
+    }
+
+    pub fn with_batches(self, batches: Vec<RecordBatch>) -> Self {
+        Self { batches: stream::iter(batches).map(Ok).boxed(), ..self }
+    }
+
     /// Sends up to `max_rows` rows, or all if that is zero, and says how many there were.
     pub async fn send(&mut self, client: &mut Client, formats: &Formats, max_rows: u64) -> Result<u64> {
         formats.check(self.columns.len())?;

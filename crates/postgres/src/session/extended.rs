@@ -29,6 +29,7 @@ impl Session {
         let mut statements = split(sql);
         let text = statements.next().unwrap_or_default();
         let chars_before = chars_before(text, sql);
+        self.activity.begin(text, self.role(), None);
         let statement = Statement::classify(text).map_err(|error| with_position(error, text, chars_before))?;
         if statements.next().is_some() {
             return Err(Error::invalid(
@@ -37,13 +38,16 @@ impl Session {
             ));
         }
         self.refuse_if_failed(&statement)?;
-        self.keep_statement(name, Prepared { chars_before, ..Prepared::new(statement, type_oids) }, text.len()).await?;
+        let prepared =
+            Prepared { chars_before, text: statement.shared_text(text), ..Prepared::new(statement, type_oids) };
+        self.keep_statement(name, prepared, text.len()).await?;
         self.client.replies.parsed();
         Ok(())
     }
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
         let prepared = self.statement_named(&bind.statement)?;
+        self.activity.begin(&prepared.text, self.role(), Some(self.portals_opened + 1));
         self.refuse_if_failed(&prepared.statement)?;
         let given = bind.parameters.len();
         bind.parameter_formats.check(given)?;
@@ -79,6 +83,7 @@ impl Session {
         match target {
             NamedObject::Statement(name) => {
                 let prepared = self.statement_named(&name)?;
+                self.activity.begin(&prepared.text, self.role(), None);
                 self.refuse_if_failed(&prepared.statement)?;
                 let described = Box::pin(self.described(&prepared)).await?;
                 let oids = described.parameters.iter().enumerate().map(|(index, ty)| {
@@ -95,6 +100,7 @@ impl Session {
             }
             NamedObject::Portal(name) => {
                 let mut portal = self.take_portal(&name)?;
+                self.activity.begin(&portal.prepared.text, self.role(), Some(portal.number));
                 if matches!(
                     self.underlying(&portal.prepared)?.statement,
                     Statement::Query(_) | Statement::Show(_) | Statement::Fetch { .. }
@@ -232,6 +238,7 @@ impl Session {
             Box::pin(self.start_if_query(String::new())).await?;
         }
         let mut portal = self.take_portal(&name)?;
+        self.activity.begin(&portal.prepared.text, self.role(), Some(portal.number));
         // Its tag would acknowledge a write or a commit that has not been made again, and may have been rolled back.
         if matches!(&portal.outcome, Some(StatementOutcome::Done(tag)) if !tag.is_empty()) {
             return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("portal \"{name}\" cannot be run")));
@@ -241,13 +248,27 @@ impl Session {
         let repeats = if name.is_empty() { self.look_ahead(&portal) } else { Vec::new() };
         self.start(&mut portal, shown).await?;
         if let Some(outcome) = &mut portal.outcome {
-            match self.send(outcome, &portal.formats, max_rows).await? {
+            let tag = self.send(outcome, &portal.formats, max_rows).await?;
+            let ended_with = tag.as_deref().unwrap_or_default();
+            self.activity.end(ended_with, portal.prepared.statement.is_ddl(ended_with));
+            match tag {
                 Some(tag) => self.client.replies.complete(&tag),
                 None => self.client.replies.suspended(),
             }
         }
         self.answer_repeats(repeats);
         self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    /// Commits the pipeline, unless its last statement has. The history shows that as a statement, since it can fail or be slow.
+    pub(super) async fn sync(&mut self) -> Result<()> {
+        if self.block.state != BlockState::Implicit || self.block.is_blank() {
+            return self.commit_if_implicit().await;
+        }
+        self.activity.begin("COMMIT", self.role(), None);
+        self.commit().await?;
+        self.activity.end("COMMIT", false);
         Ok(())
     }
 

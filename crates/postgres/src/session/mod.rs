@@ -48,6 +48,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use silt_activity::{ClusterSessions, QueryHistory, SessionIdentity, SessionStatus, SessionTracker};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, NodeName, Result};
 use silt_history::past::PastCatalogs;
@@ -85,6 +86,8 @@ pub(crate) struct Server {
     pub settings: PostgresSettings,
     pub security: ClientSecurity,
     pub sessions: SessionList,
+    pub cluster_sessions: ClusterSessions,
+    pub query_history: QueryHistory,
     pub budgets: SessionBudgets,
     pub drain: CancellationToken,
 }
@@ -93,6 +96,7 @@ struct Session {
     server: Arc<Server>,
     client: Client,
     login: LoginWatch,
+    activity: SessionTracker,
     block: TransactionBlock,
     variables: Arc<SessionVariables>,
     /// The variables that the session started with, to which `RESET` goes back.
@@ -127,7 +131,7 @@ pub(crate) async fn run(socket: TcpStream, server: Arc<Server>, displaced: onesh
         let tls = server.security.tls.as_ref();
         let accepted = Client::accept(socket, tls, cancelled, &server.settings, server.budgets.clone());
         let mut client = timeout_at(deadline, accepted).await.ok()?.ok()?;
-        let greeted = timeout_at(deadline, startup::greet(&mut client, cancel, &server)).await;
+        let greeted = timeout_at(deadline, startup::greet(&mut client, cancel.clone(), &server)).await;
         Some((client, greeted))
     });
     let arrived = tokio::select! {
@@ -138,8 +142,8 @@ pub(crate) async fn run(socket: TcpStream, server: Arc<Server>, displaced: onesh
     let Some((mut client, greeted)) = arrived else { return };
     let ending = match greeted.unwrap_or_else(|_| Err(violation("the connection took too long to start"))) {
         Ok(Some((_registration, login, variables))) => {
-            let mut session = Session::new(server, client, login, variables);
-            let ending = session.serve().await;
+            let mut session = Session::new(server, client, login, variables, cancel);
+            let ending = session.serve_unless_terminated().await;
             client = session.client;
             ending
         }
@@ -160,11 +164,26 @@ async fn sleep_or_never(duration: Option<Duration>) {
 }
 
 impl Session {
-    fn new(server: Arc<Server>, mut client: Client, login: AcceptedLogin, variables: Arc<SessionVariables>) -> Self {
+    fn new(
+        server: Arc<Server>,
+        mut client: Client,
+        login: AcceptedLogin,
+        variables: Arc<SessionVariables>,
+        cancel: watch::Sender<()>,
+    ) -> Self {
+        let identity = SessionIdentity {
+            pid: variables.query.connection,
+            login: login.login.role,
+            client: client.address,
+            cancel,
+        };
+        let activity = SessionTracker::new(&server.cluster_sessions, &server.query_history, identity);
+        activity.set_application(variables.get("application_name").unwrap_or_default());
         variables.report(None, &mut client.replies);
         client.replies.ready(b'I');
         Self {
             login: LoginWatch::new(login, server.engine.log().watch()),
+            activity,
             server,
             client,
             block: TransactionBlock::default(),
@@ -184,6 +203,24 @@ impl Session {
             current_values: CurrentValues::default(),
             chosen_checkpoint: None,
         }
+    }
+
+    /// As in PostgreSQL, a session can be terminated in the middle of its commit. Its client then has a broken connection.
+    async fn serve_unless_terminated(&mut self) -> Result<()> {
+        let terminated =
+            || Error::invalid(SqlState::SHUTTING_DOWN, "terminating connection due to administrator command");
+        let termination = self.activity.termination();
+        let ending = tokio::select! {
+            biased;
+            () = termination.cancelled() => Err(terminated()),
+            ending = self.serve() => ending,
+        };
+        if let Err(error) = &ending
+            && self.activity.is_running()
+        {
+            self.activity.fail(error);
+        }
+        ending
     }
 
     async fn serve(&mut self) -> Result<()> {
@@ -261,7 +298,7 @@ impl Session {
                 Ok(())
             }
             ClientMessage::Flush => self.client.flush().await,
-            ClientMessage::Sync => self.commit_if_implicit().await,
+            ClientMessage::Sync => self.sync().await,
             ClientMessage::Malformed { error, .. } => Err(error),
             _ => Err(Error::unsupported("the protocol's function calls are not supported")),
         }
@@ -274,6 +311,7 @@ impl Session {
             tracing::error!(%error, "a statement failed");
         }
         metrics::counter!("silt_statement_errors", "sqlstate" => error.sql_state().as_str().to_owned()).increment(1);
+        self.activity.fail(error);
         self.client.replies.error(Severity::Error, error);
         self.abort();
     }
@@ -283,12 +321,15 @@ impl Session {
         if !Arc::ptr_eq(&self.variables, &self.reported_variables) {
             self.variables.report(Some(&self.reported_variables), &mut self.client.replies);
             self.reported_variables = Arc::clone(&self.variables);
+            self.activity.set_application(self.variables.get("application_name").unwrap_or_default());
         }
         self.is_idle = self.block.state == BlockState::Implicit;
-        self.client.replies.ready(match self.block.state {
-            BlockState::Implicit => b'I',
-            BlockState::Explicit => b'T',
-            BlockState::Failed => b'E',
-        });
+        let (letter, status) = match self.block.state {
+            BlockState::Implicit => (b'I', SessionStatus::Idle),
+            BlockState::Explicit => (b'T', SessionStatus::InTransaction),
+            BlockState::Failed => (b'E', SessionStatus::InFailedTransaction),
+        };
+        self.activity.wait(status);
+        self.client.replies.ready(letter);
     }
 }

@@ -30,6 +30,8 @@ pub(super) fn is_foreign(oid: u32) -> bool {
 
 pub(super) struct Prepared {
     pub statement: Statement,
+    /// As `Parse` gave it, for others to see while it runs.
+    pub text: Arc<str>,
     /// The OID of each parameter's type, or zero where the client left the type open.
     pub declared_oids: Vec<u32>,
     /// This is filled in the first time that the statement's types are needed, and never changes afterwards.
@@ -69,6 +71,7 @@ impl Prepared {
     pub fn new(statement: Statement, declared_oids: Vec<u32>) -> Self {
         Self {
             statement,
+            text: Arc::default(),
             declared_oids,
             described: OnceLock::new(),
             inferred: OnceLock::new(),

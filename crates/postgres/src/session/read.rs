@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use silt_activity::SignalCalls;
 use silt_core::error::SqlState;
 use silt_core::{Error, ForeignKeys, Result};
 use silt_query::{Query, SettingChange, SettingChanges, Sql, ZoneUse};
@@ -14,12 +15,18 @@ use super::{Session, variables};
 /// Only a query whose text has this word may change settings, since its result has to be held back.
 const SET_CONFIG: &[u8] = b"set_config";
 const MAX_HELD_BYTES: usize = 1 << 20;
+const MAX_SIGNAL_RESULT_BYTES: usize = 16 << 20;
 
 impl Session {
     /// Starts a query. Its rows are computed as the cursor is read.
     pub(super) async fn query(&mut self, sql: impl Into<Sql>, parameters: &[Parameter]) -> Result<ResultCursor> {
         let query = self.query_request(sql, parameters).await?;
         let text = query.sql.text().map_or("", |text| text);
+        if SignalCalls::may_be_in(text)
+            && let Some(cursor) = Box::pin(self.query_with_signals(&query)).await?
+        {
+            return Ok(cursor);
+        }
         let may_set = text.as_bytes().windows(SET_CONFIG.len()).any(|word| word.eq_ignore_ascii_case(SET_CONFIG));
         if may_set { Box::pin(self.query_with_changes(query)).await } else { self.open_cursor(query).await }
     }
@@ -30,6 +37,27 @@ impl Session {
             rows.limit_unattended_work(limit);
         }
         ResultCursor::new(rows, &self.variables.query.time_zone)
+    }
+
+    /// Runs a query that cancels or terminates sessions. Returns `None` if it turns out to be no such query.
+    async fn query_with_signals(&mut self, query: &Query) -> Result<Option<ResultCursor>> {
+        let Sql::Text(text) = &query.sql else { return Ok(None) };
+        let _permit = self.client.watch(self.server.engine.admit(self.role(), text)).await?;
+        #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+        let mut statement = silt_query::parse(text)?;
+        let Some(calls) = SignalCalls::take_from(&mut statement)? else { return Ok(None) };
+        let query = Query { sql: Sql::Within(Box::new(statement), Arc::clone(text)), ..query.clone() };
+        let mut cursor = self.open_cursor(query).await?;
+        let mut batches = self.client.watch(cursor.take_batches(MAX_SIGNAL_RESULT_BYTES)).await?;
+        let role = self.confirmed_role().await?;
+        let signalling = calls.carry_out(&self.server.cluster_sessions, role, &mut cursor.columns, &mut batches);
+        for pid in self.client.watch(signalling).await? {
+            self.client.replies.warning(SqlState::WARNING, &format!("PID {pid} is not a session"));
+        }
+        // The session may have signalled itself.
+        tokio::task::yield_now().await;
+        self.client.check()?;
+        Ok(Some(cursor.with_batches(batches)))
     }
 
     /// Makes the changes that a query's calls of `set_config` have asked for. They wait until its rows are first wanted.

@@ -24,6 +24,7 @@ impl Session {
         while let Some(text) = statements.next() {
             let position = StatementPosition { is_first, is_last: statements.peek().is_none() };
             let located = |error| with_position(error, text, chars_before(text, sql));
+            self.activity.begin(text, self.role(), None);
             let statement = Statement::classify(text).map_err(located)?;
             self.check_login().map_err(|error| self.client.fatal(error))?;
             self.begin_statement();
@@ -41,7 +42,9 @@ impl Session {
             if position.is_last {
                 self.commit_if_implicit().await?;
             }
-            self.client.replies.complete(&tag.unwrap_or_default());
+            let tag = tag.unwrap_or_default();
+            self.activity.end(&tag, statement.is_ddl(&tag));
+            self.client.replies.complete(&tag);
             if self.client.is_full() {
                 self.client.flush().await?;
             }

@@ -99,6 +99,24 @@ impl Statement {
         })
     }
 
+    /// The text that it was made from. Most statements have it already, and then it is not copied.
+    pub fn shared_text(&self, text: &str) -> Arc<str> {
+        match self {
+            Self::Query(own) | Self::Write(own) | Self::Command(own) if own.len() == text.len() => Arc::clone(own),
+            _ => text.into(),
+        }
+    }
+
+    /// Whether it changes the catalog, given the command tag that it has ended with.
+    pub fn is_ddl(&self, tag: &str) -> bool {
+        let changes_rows = || ["INSERT", "UPDATE", "DELETE", "MERGE"].iter().any(|verb| tag.starts_with(verb));
+        match self {
+            Self::Command(_) | Self::AlterSystem { .. } => true,
+            Self::Write(sql) => !tag.is_empty() && !changes_rows() && !uses_sequence(sql),
+            _ => false,
+        }
+    }
+
     fn read(sql: &str) -> Result<Self> {
         let mut words = StatementWords::new(sql);
         let at_start = words.clone();

@@ -74,6 +74,7 @@ impl Session {
             if repeat.is_described {
                 self.client.replies.columns(None, &Default::default());
             }
+            self.activity.end(&tag, false);
             self.client.replies.complete(&tag);
         }
     }

@@ -11,6 +11,7 @@ mod reply;
 mod request;
 mod rewind;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -49,7 +50,7 @@ const MIN_BYTES_PER_SECOND: usize = 128 << 10;
 
 pub(crate) struct Client {
     socket: Socket,
-    is_on_loopback: bool,
+    pub address: SocketAddr,
     input: BytesMut,
     intake: InputCounts,
     bookmark: Option<Bookmark>,
@@ -82,13 +83,13 @@ impl Client {
         settings: &PostgresSettings,
         budgets: SessionBudgets,
     ) -> std::io::Result<Self> {
-        let is_on_loopback = socket.peer_addr()?.ip().to_canonical().is_loopback();
+        let address = socket.peer_addr()?;
         socket.set_nodelay(true).ok();
         socket2::SockRef::from(&socket).set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE)).ok();
         let (socket, input) = encryption::negotiate(socket, tls).await?;
         Ok(Self {
             socket,
-            is_on_loopback,
+            address,
             intake: InputCounts::after(&input),
             input,
             bookmark: None,
@@ -108,7 +109,7 @@ impl Client {
     }
 
     pub fn is_on_loopback(&self) -> bool {
-        self.is_on_loopback
+        self.address.ip().to_canonical().is_loopback()
     }
 
     pub fn is_encrypted(&self) -> bool {

@@ -49,7 +49,7 @@ use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache,
 use crate::planner::{self, ExplainOptions, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::rights::Rights;
-use crate::system::{FetchSettings, Introspection, StoredParser, ViewColumns};
+use crate::system::{FetchSettings, Introspection, StoredParser, SuppliedTable, ViewColumns};
 
 /// Plans and runs the queries of one node. It is cheap to clone.
 #[derive(Clone)]
@@ -72,6 +72,7 @@ struct EngineState {
     /// Without it, every query runs on this node alone.
     distribution: OnceLock<Distribution>,
     fetch_settings: OnceLock<FetchSettings>,
+    supplied_tables: OnceLock<Vec<(&'static str, Box<dyn SuppliedTable>)>>,
     view_columns: ViewColumns,
 }
 
@@ -103,6 +104,7 @@ impl Engine {
             activity: Activity::default(),
             distribution: OnceLock::new(),
             fetch_settings: OnceLock::new(),
+            supplied_tables: OnceLock::new(),
             view_columns: ViewColumns::default(),
         })))
     }
@@ -129,6 +131,11 @@ impl Engine {
     /// Says how to fill `silt.node_settings`. Only the binary knows the settings of every crate.
     pub fn fetch_settings_with(&self, fetch: FetchSettings) {
         self.0.fetch_settings.get_or_init(|| fetch);
+    }
+
+    /// Says how to fill these tables of the schema `silt`, which are empty until then.
+    pub fn supply_tables(&self, tables: Vec<(&'static str, Box<dyn SuppliedTable>)>) {
+        self.0.supplied_tables.get_or_init(|| tables);
     }
 
     pub fn reader(&self) -> &TableReader {
@@ -390,6 +397,10 @@ impl Introspection for Engine {
 
     fn fetch_settings(&self) -> Option<&FetchSettings> {
         self.0.fetch_settings.get()
+    }
+
+    fn supplied_table(&self, name: &str) -> Option<&dyn SuppliedTable> {
+        self.0.supplied_tables.get()?.iter().find(|(supplied, _)| *supplied == name).map(|(_, table)| &**table)
     }
 
     fn describe(&self, query: Query) -> BoxFuture<'_, Result<QueryDescription>> {

@@ -28,6 +28,7 @@ mod hidden_shards;
 mod inner_order;
 mod needed_keys;
 mod numbers;
+mod own_statements;
 mod parameter_bytes;
 mod parameter_numbers;
 mod parameter_peers;

@@ -309,7 +309,11 @@ impl<'a> Relations<'a> {
     fn system_relation(&self, schema: &str, name: &str, scope: &QueryScope) -> Option<Result<Arc<dyn TableProvider>>> {
         let declared = system::catalog(schema, name)?;
         self.session.was_asked.set(true);
+        let stored = RelationName::new(schema, name);
         Some(match schema {
+            _ if stored.is_query_history() && scope.catalog.names.contains_key(&stored) => self
+                .user_relation(&stored, scope)
+                .and_then(|rows| super::own_statements::only(rows, self.settings.role, scope).map_err(from_datafusion)),
             "silt" => Ok(system::table(declared, &self.sources.system, scope, self.settings)),
             _ => self.catalog_view(declared),
         })

@@ -41,6 +41,7 @@ pub(crate) use self::functions::{function, looks_up_names};
 use self::names::{ListedRelation, NameContext};
 pub use self::regclass::visit_regclass_names;
 pub(crate) use self::regclass::{relation_argument, relation_operand};
+pub use self::source::{Cell, RowSource, SuppliedTable, SystemRow};
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
 pub(crate) use self::types::{OID_ALIASES, SystemType};
 pub(crate) use self::view_columns::ViewColumns;
@@ -61,6 +62,8 @@ pub(crate) trait Introspection: Send + Sync {
 
     /// An engine that is not part of a cluster cannot ask nodes for their settings.
     fn fetch_settings(&self) -> Option<&FetchSettings>;
+
+    fn supplied_table(&self, name: &str) -> Option<&dyn SuppliedTable>;
 
     fn stored_parser(&self) -> StoredParser;
 

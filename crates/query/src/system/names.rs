@@ -185,7 +185,7 @@ impl NameContext {
     /// Every relation but the temporary tables of other sessions.
     pub fn relations(&self) -> impl Iterator<Item = ListedRelation> {
         let tables = self.catalog.tables.values().filter(|table| !self.path.hides(table.name.schema()));
-        let tables = tables.flat_map(|table| {
+        let tables = tables.filter(|table| !table.name.is_query_history()).flat_map(|table| {
             [ListedRelation::Table(Arc::clone(table))].into_iter().chain(ListedRelation::parts_of(table, &self.catalog))
         });
         let views = self.catalog.views().filter(|(name, _)| !self.path.hides(name.schema()));

@@ -6,20 +6,21 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use futures::future::BoxFuture;
 use silt_core::access::{Access, Privileges, RoleId};
 use silt_core::catalog::Catalog;
-use silt_core::{RelationName, TableId};
+use silt_core::{RelationName, Result, TableId};
 use silt_exec::settings::QuerySettings;
 
 use super::Introspection;
 use super::names::NameContext;
 use crate::request::QueryScope;
 
-pub(super) type SystemRow = Vec<Cell>;
+pub type SystemRow = Vec<Cell>;
 
 /// One value of a row. It is cast to the type of its column once the rows have been made.
 #[derive(Clone, PartialEq)]
-pub(super) enum Cell {
+pub enum Cell {
     Null,
     Boolean(bool),
     Integer(i64),
@@ -64,14 +65,21 @@ impl Cell {
     }
 }
 
+/// A row of a system table.
+#[macro_export]
 macro_rules! row {
-    ($($value:expr),* $(,)?) => { vec![$($crate::system::source::Cell::from($value)),*] };
+    ($($value:expr),* $(,)?) => { vec![$($crate::Cell::from($value)),*] };
 }
 pub(super) use row;
 
+/// A system table whose rows a later crate makes. Its columns are declared here, with the others'.
+pub trait SuppliedTable: Send + Sync {
+    fn rows<'a>(&'a self, source: &'a RowSource) -> BoxFuture<'a, Result<Vec<SystemRow>>>;
+}
+
 #[derive(Clone)]
-pub(super) struct RowSource {
-    pub node: Arc<dyn Introspection>,
+pub struct RowSource {
+    pub(super) node: Arc<dyn Introspection>,
     pub scope: QueryScope,
     pub settings: Arc<QuerySettings>,
     /// The columns that the scan reads. The others may be given any value.
@@ -116,10 +124,8 @@ impl RowSource {
         &self.scope.catalog.access
     }
 
-    /// An old snapshot shows only what the role could see then, and still can.
     fn has_rights_of(&self, role: RoleId) -> bool {
-        let mut catalogs = self.scope.present.iter().chain([&self.scope.catalog]);
-        catalogs.all(|catalog| catalog.access.has_rights_of(self.settings.role, role))
+        self.scope.has_rights_of(self.settings.role, role)
     }
 
     pub fn sees_all_stats(&self) -> bool {

@@ -48,6 +48,10 @@ fn fill_of(table: &str) -> Fill {
         "loads" => |source| source.loads().boxed(),
         "rollups" => |source| source.rollups().boxed(),
         "queries" => |source| source.queries().boxed(),
+        "metrics" => |source| source.supplied("metrics").boxed(),
+        "sessions" => |source| source.supplied("sessions").boxed(),
+        // The planner reads the stored table instead, once there is one.
+        "query_history" => |_| async { Ok(Vec::new()) }.boxed(),
         "settings" => |source| source.settings().boxed(),
         "node_settings" => |source| source.node_settings().boxed(),
         "relations" => |source| source.relations().boxed(),
@@ -85,7 +89,8 @@ pub(crate) fn table(
 /// Whether it is one of the system tables that ask other nodes, so that two scans of it in one query may differ. The others are
 /// made from the query's snapshot.
 pub(crate) fn shows_the_present(table: &dyn TableProvider) -> bool {
-    const ASKING: [&str; 7] = ["loads", "node_settings", "nodes", "queries", "rollups", "sources", "tables"];
+    const ASKING: &[&str] =
+        &["loads", "metrics", "node_settings", "nodes", "queries", "rollups", "sessions", "sources", "tables"];
     table.downcast_ref::<SystemTable>().is_some_and(|table| ASKING.contains(&table.name))
 }
 
@@ -237,6 +242,11 @@ impl RowSource {
         self.stored().tablets.values().filter(|tablet| self.sees_stats_of(tablet.table))
     }
 
+    async fn supplied(&self, name: &str) -> Result<Vec<SystemRow>> {
+        let Some(table) = self.node.supplied_table(name) else { return Ok(Vec::new()) };
+        table.rows(self).await
+    }
+
     async fn roles(&self) -> Result<Vec<SystemRow>> {
         let rows = self.access().roles.iter().map(|(id, role)| {
             let connections = role.max_connections.map_or(-1, i64::from);
@@ -314,7 +324,8 @@ impl RowSource {
             }
             Some([rows - dead, dead, stats.delta_bytes])
         };
-        let rows = catalog.tables.values().filter(|table| self.sees_stats_of(table.id)).map(|table| {
+        let listed = catalog.tables.values().filter(|table| !table.name.is_query_history());
+        let rows = listed.filter(|table| self.sees_stats_of(table.id)).map(|table| {
             let counts = catalog.tablets_of(table).map(|tablet| counts(tablet)).collect_vec();
             let [live, dead, delta_bytes] =
                 [0, 1, 2].map(|n| counts.iter().map(|c| Some((*c)?[n])).sum::<Option<u64>>());

@@ -178,10 +178,10 @@ CREATE VIEW pg_catalog.pg_stat_database AS
 SELECT 1 AS datid, current_database() AS datname;
 
 CREATE VIEW pg_catalog.pg_stat_activity AS
-SELECT 1 AS datid, current_database() AS datname, connection AS pid, to_regrole(quote_ident(role)) AS usesysid,
-       role AS usename, now() - elapsed_seconds * INTERVAL '1 second' AS query_start, 'active' AS state, id AS query_id,
-       query, 'client backend' AS backend_type
-FROM silt.queries;
+SELECT 1 AS datid, current_database() AS datname, pid, login_oid AS usesysid, login AS usename, application_name,
+       client_addr, client_port, connected_at AS backend_start, transaction_started_at AS xact_start,
+       query_started_at AS query_start, state_changed_at AS state_change, state, query, 'client backend' AS backend_type
+FROM silt.sessions;
 
 CREATE VIEW information_schema.information_schema_catalog_name AS
 SELECT current_database() AS catalog_name;

@@ -72,6 +72,11 @@ pub struct NodeOptions {
     /// A prefix that COPY may read and write, with the AWS_* variables; may be repeated [default: none]
     #[arg(long, env = "SILT_ALLOW_LOCATION", value_name = "s3://BUCKET/PREFIX", value_delimiter = ',')]
     pub allow_location: Vec<BucketLocation>,
+    // Off by default, because whoever is on call needs the history. It gains a cluster that writes only what its clients do.
+    // Turn it on where objects or log entries are counted exactly, or no text may be kept. See journal/query-history.md.
+    /// Record no statements, unless --set gives query_history.retention
+    #[arg(long, env = "SILT_NO_QUERY_HISTORY", value_parser = clap::builder::BoolishValueParser::new())]
+    no_query_history: bool,
     /// Hold a lock on this file for as long as the process runs
     #[arg(long, env = "SILT_PID_FILE", value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
@@ -105,6 +110,9 @@ impl NodeOptions {
     pub fn settings(&self) -> Result<Settings> {
         let mut settings = Settings::default();
         settings.delta.budget_bytes = self.delta_budget.unwrap_or(settings.delta.budget_bytes);
+        if self.no_query_history {
+            settings.query_history.retention = std::time::Duration::ZERO;
+        }
         self.memory().divide(self.role, self.cache_size, &mut settings);
         settings.with(&self.overrides.read()?.unwrap_or_default())
     }

@@ -142,7 +142,7 @@ impl Cluster {
 
     /// A command that is not given the cluster's folder.
     pub async fn try_silt_elsewhere(&self, arguments: &[&str]) -> Output {
-        let mut command = Command::new(SILT);
+        let mut command = silt_command();
         command.args(arguments).envs(self.variables.clone()).kill_on_drop(true);
         let output = timeout(PATIENCE, command.stdin(Stdio::null()).output()).await;
         output.unwrap_or_else(|_| panic!("silt {arguments:?} did not return")).unwrap()
@@ -295,6 +295,13 @@ fn claim_ports() -> Option<(u16, TcpListener)> {
         let taken = |port| std::net::TcpStream::connect(("127.0.0.1", port)).is_ok();
         (!(port..port + 99).chain(port + 500..port + 600).any(taken)).then_some((port, claim))
     })
+}
+
+/// The nodes that it starts write only what their clients do, so that a test can count tables, objects and log entries.
+pub fn silt_command() -> Command {
+    let mut command = Command::new(SILT);
+    command.env("SILT_NO_QUERY_HISTORY", "1");
+    command
 }
 
 pub fn url(port: u16) -> String {

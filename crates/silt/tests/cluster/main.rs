@@ -11,6 +11,7 @@ mod warming;
 mod wire;
 
 mod assumed_catalogs;
+mod activity;
 mod auto_rollups;
 mod backups;
 mod benchmark;
@@ -56,6 +57,7 @@ mod pools;
 mod privileges;
 mod protocol;
 mod query_cost;
+mod query_history;
 mod quoting;
 mod races;
 mod random_rollups;

@@ -7,14 +7,14 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::damage::{Damage, files_in};
-use crate::harness::{Cluster, PATIENCE, SILT, connect, eventually, rows, rows_with_retry, url};
+use crate::harness::{Cluster, PATIENCE, SILT, connect, eventually, rows, rows_with_retry, silt_command, url};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 const QUICK: &str =
     "--set=fold.checkpoint_interval=500ms,fold.gc_interval=200ms,fold.lease_interval=200ms,history.retention=0s";
 
 async fn silt(arguments: &[&str], dir: &Path) -> Output {
-    let mut command = Command::new(SILT);
+    let mut command = silt_command();
     command.args(arguments).arg("--dir").arg(dir).stdin(Stdio::null()).kill_on_drop(true);
     timeout(PATIENCE, command.output()).await.expect("silt did not return").unwrap()
 }
@@ -62,7 +62,7 @@ async fn run_with_store(cluster: &Cluster, role: &str, store: &Path) -> String {
     let join = Vec::from_iter(status.nodes.iter().filter(|node| node.role == "log").map(|node| &*node.rpc)).join(",");
     let spare = |offset: u16| format!("127.0.0.1:{}", cluster.port + offset);
     let (name, listen) = if role == "log" { ("log-3", cluster.node("log-3").await.rpc) } else { ("added", spare(50)) };
-    let mut node = Command::new(SILT);
+    let mut node = silt_command();
     node.args(["node", "--memory=1GiB", "--role", role, "--name", name, "--join", &join, "--listen", &listen]);
     node.args(["--http-listen", &spare(51)]).args((role == "query").then(|| format!("--sql-listen={}", spare(52))));
     node.arg("--data-dir").arg(cluster.dir.join(name)).arg("--store").arg(store).kill_on_drop(true);

@@ -260,3 +260,9 @@ impl fmt::Debug for Function {
 
 /// A function that the planner calls directly, built once.
 pub type LazyUdf = std::sync::LazyLock<Arc<ScalarUDF>>;
+
+/// The error for a call of `pg_cancel_backend` or `pg_terminate_backend` that its session cannot make.
+pub fn misplaced_signal() -> Error {
+    Error::unsupported("pg_cancel_backend and pg_terminate_backend must be whole items of a client's outermost SELECT")
+        .with_hint("Write SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE …")
+}

@@ -64,7 +64,9 @@ impl Bindings {
     pub fn find(&self, catalog: &Catalog, written: &WrittenName) -> Result<Option<RelationName>> {
         let QuerySettings { search_path, role, .. } = &*self.settings;
         if let Some(schema) = &written.schema {
-            refuse_system_schema(schema)?;
+            if !(catalog.access.is_superuser(*role) && written.is_query_history()) {
+                refuse_system_schema(schema)?;
+            }
             if catalog.namespaces.contains(schema) {
                 catalog.access.check_schema(*role, schema, Privileges::USAGE)?;
             }

@@ -2,7 +2,7 @@
 
 use super::List;
 use crate::functions::signature::Type::*;
-use crate::functions::{casts, limits, records};
+use crate::functions::{casts, limits, misplaced_signal, records};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["oid", "regclass", "regtype", "regproc", "regprocedure", "regnamespace", "regrole"]);
@@ -37,6 +37,9 @@ pub(super) fn list(list: &mut List) {
          to_regprocedure to_regrole pg_char_to_encoding",
     )
     .planned();
+    // A session takes these calls out of its queries, and makes them itself.
+    list.postgres("pg_cancel_backend").kernel(&[Int4], Bool, |_| Err(misplaced_signal()));
+    list.postgres("pg_terminate_backend").kernel(&[Int4], Bool, |_| Err(misplaced_signal()));
     list.extension("ifnull nvl", "`coalesce` of two values.");
     list.extension("range", "Like `generate_series`, without its last value.");
     list.internal(

@@ -297,7 +297,8 @@ impl AccessParser<'_> {
     fn all_objects(catalog: &Catalog) -> Vec<Object> {
         let schemas = catalog.namespaces.by_name.iter().filter(|(_, it)| it.session_node.is_none());
         let schemas = schemas.map(|(name, _)| Object::Namespace(name.clone()));
-        catalog.names.keys().cloned().map(Object::Relation).chain(schemas).chain([Object::Database]).collect()
+        let relations = catalog.names.keys().filter(|name| !name.is_query_history());
+        relations.cloned().map(Object::Relation).chain(schemas).chain([Object::Database]).collect()
     }
 
     /// Revokes all that the roles were granted. PostgreSQL would also drop what they own, which is refused here.

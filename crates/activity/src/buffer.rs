@@ -1,0 +1,69 @@
+//! The statements that wait to be written to the history.
+//!
+//! The less a statement matters, the sooner the buffer counts as full for it. So a flood of errors cannot hide who dropped a table.
+
+use std::time::Duration;
+
+use silt_core::error::SqlState;
+
+use crate::session::SessionReport;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RecordReason {
+    Ddl,
+    Failed,
+    Slow,
+    Sample,
+}
+
+impl RecordReason {
+    pub const ALL: [Self; 4] = [Self::Ddl, Self::Failed, Self::Slow, Self::Sample];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Ddl => "ddl",
+            Self::Failed => "failed",
+            Self::Slow => "slow",
+            Self::Sample => "sample",
+        }
+    }
+
+    pub fn share_of(self, buffer_bytes: usize) -> usize {
+        let eighths = match self {
+            Self::Ddl => 8,
+            Self::Slow => 7,
+            Self::Failed => 6,
+            Self::Sample => 4,
+        };
+        buffer_bytes / 8 * eighths
+    }
+}
+
+pub(crate) struct RecordedStatement {
+    pub reason: RecordReason,
+    pub session: SessionReport,
+    pub role: Option<String>,
+    pub login: Option<String>,
+    pub took: Duration,
+    pub tag: Option<String>,
+    pub sql_state: Option<SqlState>,
+    pub error: Option<String>,
+}
+
+/// About what the short texts of one statement take together.
+const NAMES_BYTES: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct StatementBuffer {
+    pub statements: Vec<RecordedStatement>,
+    pub size_bytes: usize,
+    pub dropped: u64,
+}
+
+impl StatementBuffer {
+    pub fn push(&mut self, statement: RecordedStatement) {
+        let texts_bytes = statement.session.work.text.len() + statement.error.as_ref().map_or(0, String::len);
+        self.size_bytes += size_of::<RecordedStatement>() + NAMES_BYTES + texts_bytes;
+        self.statements.push(statement);
+    }
+}

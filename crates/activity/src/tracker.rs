@@ -1,0 +1,141 @@
+//! How a session tells what it is doing, and which of its statements are recorded.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use silt_core::Error;
+use silt_core::access::RoleId;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::buffer::{RecordReason, RecordedStatement};
+use crate::cluster::ClusterSessions;
+use crate::history::QueryHistory;
+use crate::redaction::before_secret;
+use crate::session::{SessionIdentity, SessionStatus, SessionWork, TrackedSession};
+
+/// Every session keeps this much of its last statement.
+const MAX_TEXT_BYTES: usize = 4096;
+const MAX_ERROR_BYTES: usize = 512;
+/// As in PostgreSQL.
+const MAX_APPLICATION_BYTES: usize = 63;
+
+/// The session is listed until this is dropped.
+pub struct SessionTracker {
+    sessions: ClusterSessions,
+    history: QueryHistory,
+    session: Arc<TrackedSession>,
+    /// When the present statement began, and the number of its portal if it has one.
+    running: Option<(Instant, Option<u64>)>,
+    /// Whether the present transaction has run DDL. Its end then says whether that took effect, and is recorded too.
+    has_run_ddl: bool,
+}
+
+fn start_of(text: &str, max_bytes: usize) -> &str {
+    &text[..text.floor_char_boundary(max_bytes)]
+}
+
+impl SessionTracker {
+    pub fn new(sessions: &ClusterSessions, history: &QueryHistory, identity: SessionIdentity) -> Self {
+        let now = sessions.0.host.clock.now_micros();
+        let work = SessionWork { role: identity.login, connected_at: now, status_changed_at: now, ..<_>::default() };
+        let session = Arc::new(TrackedSession { identity, termination: <_>::default(), work: Mutex::new(work) });
+        sessions.0.by_pid.lock().insert(session.identity.pid, session.clone());
+        Self { sessions: sessions.clone(), history: history.clone(), session, running: None, has_run_ddl: false }
+    }
+
+    /// The session must end once this is cancelled.
+    pub fn termination(&self) -> CancellationToken {
+        self.session.termination.clone()
+    }
+
+    pub fn set_application(&self, name: &str) {
+        start_of(name, MAX_APPLICATION_BYTES).clone_into(&mut self.session.work.lock().application);
+    }
+
+    /// A statement begins. Several messages may work on one portal, and only the first of them in a row counts.
+    pub fn begin(&mut self, text: &str, role: RoleId, portal: Option<u64>) {
+        if portal.is_some() && self.running.is_some_and(|(_, running)| running == portal) {
+            return;
+        }
+        self.running = Some((Instant::now(), portal));
+        let (now, mut work) = (self.sessions.0.host.clock.now_micros(), self.session.work.lock());
+        start_of(text, MAX_TEXT_BYTES).clone_into(&mut work.text);
+        work.is_text_cut = work.text.len() < text.len();
+        work.role = role;
+        work.status = SessionStatus::Active;
+        work.status_changed_at = now;
+        work.statement_began_at = Some(now);
+        work.transaction_began_at.get_or_insert(now);
+    }
+
+    /// The statement has succeeded with this command tag. Each run that was carried out together with it ends so too.
+    pub fn end(&mut self, tag: &str, is_ddl: bool) {
+        let took = self.running.take().map(|(began, _)| began.elapsed()).unwrap_or_default();
+        let settings = self.history.settings();
+        self.has_run_ddl |= is_ddl;
+        let reason = if is_ddl || (self.has_run_ddl && matches!(tag, "COMMIT" | "ROLLBACK")) {
+            RecordReason::Ddl
+        } else if took > settings.slow_after {
+            RecordReason::Slow
+        } else if rand::random::<f64>() < settings.sample_ratio {
+            RecordReason::Sample
+        } else {
+            return;
+        };
+        self.history.record(reason, || RecordedStatement { took, tag: Some(tag.to_owned()), ..self.recorded(reason) });
+    }
+
+    pub fn fail(&mut self, error: &Error) {
+        let took = self.running.take().map(|(began, _)| began.elapsed());
+        self.history.record(RecordReason::Failed, || {
+            let mut statement = self.recorded(RecordReason::Failed);
+            // A message can quote any part of the statement.
+            let work = self.session.work.lock();
+            let may_tell_secret = before_secret(&work.text).or(before_secret(&error.message)).is_some();
+            statement.error = (!may_tell_secret).then(|| start_of(&error.message, MAX_ERROR_BYTES).to_owned());
+            if took.is_none() {
+                statement.session.work.text.clear();
+            }
+            RecordedStatement { took: took.unwrap_or_default(), sql_state: Some(error.sql_state()), ..statement }
+        });
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// The session waits for its client. A statement that was only prepared or described is not recorded.
+    pub fn wait(&mut self, status: SessionStatus) {
+        self.running = None;
+        let (now, mut work) = (self.sessions.0.host.clock.now_micros(), self.session.work.lock());
+        work.status = status;
+        work.status_changed_at = now;
+        if status == SessionStatus::Idle {
+            work.transaction_began_at = None;
+            self.has_run_ddl = false;
+        }
+    }
+
+    fn recorded(&self, reason: RecordReason) -> RecordedStatement {
+        let (session, catalog) = (self.session.report(), self.sessions.0.log.latest().catalog);
+        // A role may be dropped before the statement is written.
+        let [role, login] = [session.work.role, session.login].map(|id| catalog.access.name_of(id).map(str::to_owned));
+        RecordedStatement {
+            reason,
+            session,
+            role,
+            login,
+            took: <_>::default(),
+            tag: None,
+            sql_state: None,
+            error: None,
+        }
+    }
+}
+
+impl Drop for SessionTracker {
+    fn drop(&mut self) {
+        self.sessions.0.by_pid.lock().remove(&self.session.identity.pid);
+    }
+}
