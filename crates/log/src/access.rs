@@ -6,13 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use silt_core::access::{Access, AccessEdit, Acl, Object, Privileges, RoleId, Secret, SqlRole, Verifier, denied};
+use silt_core::access::{
+    Access, AccessEdit, Acl, FutureObjects, Object, Privileges, RoleId, Secret, SqlRole, Verifier, denied,
+};
 use silt_core::catalog::{Catalog, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::no_such_schema;
 use silt_core::{Error, ForeignKeys, RelationName, Result};
 
 const MAX_ROLES: usize = 10_000;
+const MAX_DEFAULT_LISTS: usize = 10_000;
+/// Each new table gets a copy of them.
+const MAX_DEFAULT_GRANTEES: usize = 256;
 const MAX_NAME_BYTES: usize = 63;
 
 /// The name that stands for every role in a grant. No role can have it.
@@ -54,6 +59,14 @@ pub enum AccessDdl {
         schema: String,
         owner: String,
     },
+    /// As `SetPrivileges`, for the objects that `creator` makes from now on.
+    SetDefaults {
+        creator: String,
+        objects: FutureObjects,
+        privileges: Option<Privileges>,
+        grantee: String,
+        is_granted: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,16 +105,24 @@ impl AccessDdl {
             }
             Self::SetPrivileges { object, privileges, grantee, is_granted } => {
                 let mut acl = owned_acl(catalog, actor, object)?;
-                let privileges = privileges.unwrap_or(object.all_privileges());
-                if !object.all_privileges().contains(privileges) {
-                    let wrong = privileges.without(object.all_privileges());
-                    return Err(invalid_grant(format!("invalid privilege type {wrong} for {object}")));
-                }
-                let grantee = if grantee == PUBLIC { RoleId::PUBLIC } else { access.id_of(grantee)? };
-                let held = acl.grants.entry(grantee).or_default();
-                *held = if *is_granted { *held | privileges } else { held.without(privileges) };
-                acl.grants.retain(|_, held| *held != Privileges::NONE);
+                let privileges = some_of(object.all_privileges(), *privileges, object)?;
+                acl.set(grantee_named(access, grantee)?, privileges, *is_granted);
                 Ok(vec![AccessEdit::PutAcl(object.clone(), Arc::new(acl))])
+            }
+            Self::SetDefaults { creator, objects, privileges, grantee, is_granted } => {
+                let creator = new_owner(access, actor, creator)?;
+                if let Some(schema) = objects.schema().filter(|schema| !catalog.namespaces.contains(schema)) {
+                    return Err(no_such_schema(schema));
+                }
+                let old = access.defaults.get(&(creator, objects.clone()));
+                let mut acl = old.map_or(Acl::owned_by(creator), |old| Acl::clone(old));
+                let privileges = some_of(objects.all_privileges(), *privileges, objects)?;
+                acl.set(grantee_named(access, grantee)?, privileges, *is_granted);
+                let is_one_too_many = *is_granted && old.is_none() && access.defaults.len() >= MAX_DEFAULT_LISTS;
+                if is_one_too_many || acl.grants.len() > MAX_DEFAULT_GRANTEES {
+                    return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "there are too many default privileges"));
+                }
+                Ok(vec![AccessEdit::PutDefaults(objects.clone(), Arc::new(acl))])
             }
             Self::SetOwner { relation, owner: name } => {
                 let object = Object::Relation(relation.clone());
@@ -126,6 +147,18 @@ impl AccessDdl {
             Self::OfferDecoyKey(key) => Ok(vec![AccessEdit::SetDecoyKey(key.clone())]),
         }
     }
+}
+
+/// The privileges that a statement names, which are `all` unless it lists them.
+fn some_of(all: Privileges, listed: Option<Privileges>, object: impl std::fmt::Display) -> Result<Privileges> {
+    match listed.filter(|&listed| !all.contains(listed)) {
+        Some(listed) => Err(invalid_grant(format!("invalid privilege type {} for {object}", listed.without(all)))),
+        None => Ok(listed.unwrap_or(all)),
+    }
+}
+
+fn grantee_named(access: &Access, name: &str) -> Result<RoleId> {
+    if name == PUBLIC { Ok(RoleId::PUBLIC) } else { access.id_of(name) }
 }
 
 /// A view runs with its owner's rights, so if anything could be given to anyone, that would be a way to borrow them.
@@ -245,6 +278,11 @@ fn drop_role(access: &Access, actor: RoleId, id: RoleId) -> Result<Vec<AccessEdi
         if acl.grants.contains_key(&id) {
             return Err(in_the_way(format!("it has privileges on {object}; see DROP OWNED")));
         }
+    }
+    if let Some(((_, objects), _)) =
+        access.defaults.iter().find(|(_, it)| it.owner == id || it.grants.contains_key(&id))
+    {
+        return Err(in_the_way(format!("it is in the default privileges on {objects}; see DROP OWNED")));
     }
     let members = access.roles.iter().filter(|(_, member)| member.member_of.contains(&id));
     let departures = members.map(|(member, _)| membership_edit(access, id, *member, false));

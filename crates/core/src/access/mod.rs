@@ -10,6 +10,7 @@
 //! - A role that has been dropped has no rights at all. Its id is never given to another.
 //! - A table or view with no [`Acl`] belongs to `silt` alone. That is how a catalog from before roles existed is read.
 
+mod defaults;
 mod login;
 mod password;
 mod privileges;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub use self::defaults::FutureObjects;
 pub use self::login::Login;
 pub use self::password::{Secret, Verifier, before_password};
 pub use self::privileges::{Acl, Object, Privileges};
@@ -110,6 +112,9 @@ pub struct Access {
     /// this can tell an older snapshot that it may still read that table.
     #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
     pub last_revocation: Option<Lsn>,
+    /// What each role's new objects are granted. No list here is empty.
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<16, _, _, _>")]
+    pub defaults: OrdMap<(RoleId, FutureObjects), Arc<Acl>>,
 }
 
 /// A change to [`Access`] that the log has already checked.
@@ -119,6 +124,8 @@ pub enum AccessEdit {
     DropRole(RoleId),
     PutAcl(Object, Arc<Acl>),
     SetDecoyKey(Secret),
+    /// The list's owner is the role whose objects these will be.
+    PutDefaults(FutureObjects, Arc<Acl>),
 }
 
 impl Default for Access {
@@ -143,6 +150,7 @@ impl Default for Access {
             next_role: RoleId::FIRST_CREATED,
             decoy_key: None,
             last_revocation: None,
+            defaults: OrdMap::new(),
         }
     }
 }
@@ -170,6 +178,12 @@ impl Access {
             AccessEdit::PutAcl(Object::PublicSchema | Object::Namespace(_), acl) => self.public_schema = acl.clone(),
             AccessEdit::PutAcl(Object::Database, acl) => self.database = acl.clone(),
             AccessEdit::SetDecoyKey(key) => self.decoy_key = Some(key.clone()),
+            AccessEdit::PutDefaults(objects, acl) if acl.grants.is_empty() => {
+                self.defaults.remove(&(acl.owner, objects.clone()));
+            }
+            AccessEdit::PutDefaults(objects, acl) => {
+                drop(self.defaults.insert((acl.owner, objects.clone()), acl.clone()))
+            }
         }
     }
 
@@ -188,7 +202,7 @@ impl Access {
                 loses_owner
                     || old.grants.iter().any(|(role, had)| !new.grants.get(role).is_some_and(|has| has.contains(*had)))
             }
-            AccessEdit::SetDecoyKey(_) => false,
+            AccessEdit::SetDecoyKey(_) | AccessEdit::PutDefaults(..) => false,
         }
     }
 
@@ -197,6 +211,9 @@ impl Access {
             self.public_schema = Arc::new(ADMIN_ONLY.clone());
         }
         self.other_schemas.remove(name);
+        for creator in self.creators_in(name) {
+            self.defaults.remove(&(creator, FutureObjects::RelationsIn(name.to_owned())));
+        }
     }
 
     pub fn find(&self, name: &str) -> Option<(RoleId, &Arc<SqlRole>)> {

@@ -128,4 +128,11 @@ impl Acl {
     pub const fn owned_by(owner: RoleId) -> Self {
         Self { owner, grants: BTreeMap::new() }
     }
+
+    /// Grants or revokes.
+    pub fn set(&mut self, grantee: RoleId, privileges: Privileges, is_granted: bool) {
+        let held = self.grants.entry(grantee).or_default();
+        *held = if is_granted { *held | privileges } else { held.without(privileges) };
+        self.grants.retain(|_, held| *held != Privileges::NONE);
+    }
 }

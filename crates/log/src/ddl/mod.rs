@@ -139,10 +139,12 @@ impl Ddl {
         self.authorize(catalog, role)?;
         let mut edits = self.authorized_edits(catalog, id, role)?;
         if let Self::CreateTable { name, .. } | Self::CreateView { name, .. } = self
-            && role != RoleId::ADMIN
             && !catalog.names.contains_key(name)
+            && let object = Object::Relation(name.clone())
+            && let acl = catalog.access.first_acl(role, &object)
+            && acl != Acl::owned_by(RoleId::ADMIN)
         {
-            edits.push(Edit::Access(AccessEdit::PutAcl(Object::Relation(name.clone()), Arc::new(Acl::owned_by(role)))));
+            edits.push(Edit::Access(AccessEdit::PutAcl(object, Arc::new(acl))));
         }
         Ok(edits)
     }

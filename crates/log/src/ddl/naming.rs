@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::access::{AccessEdit, Acl, Object, Privileges, RoleId, denied};
+use silt_core::access::{AccessEdit, Acl, FutureObjects, Object, Privileges, RoleId, denied};
 use silt_core::catalog::{Annotations, Catalog, Edit, Namespace, OnCommit, Relation, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, is_temporary_schema, no_such_relation, no_such_schema};
@@ -78,7 +78,8 @@ impl NamingDdl {
                     return Ok(Vec::new());
                 }
                 check_schema_name(catalog, name)?;
-                Ok(vec![new_namespace(catalog, name, None)?, put_acl(name, Acl::owned_by(*owner))])
+                let acl = access.first_acl(*owner, &Object::Namespace(name.clone()));
+                Ok(vec![new_namespace(catalog, name, None)?, put_acl(name, acl)])
             }
             Self::CreateTemporarySchema { name, .. } if !is_temporary_schema(name) => Err(reserved(name)),
             Self::CreateTemporarySchema { name, .. } if catalog.namespaces.contains(name) => Ok(Vec::new()),
@@ -102,12 +103,17 @@ impl NamingDdl {
                 access.check_database(actor, Privileges::CREATE)?;
                 check_schema_name(catalog, to)?;
                 let moved = catalog.names_in(name).map(|old| (old.clone(), RelationName::new(to, old.name())));
-                Ok(vec![
+                let defaults = access.creators_in(name).into_iter().map(|creator| {
+                    let acl = access.defaults[&(creator, FutureObjects::RelationsIn(name.clone()))].clone();
+                    Edit::Access(AccessEdit::PutDefaults(FutureObjects::RelationsIn(to.clone()), acl))
+                });
+                let edits = [
                     Edit::PutNamespace { name: to.clone(), namespace },
                     put_acl(to, access.schema(name).clone()),
                     Edit::Rename(moved.collect()),
                     Edit::DropNamespace { name: name.clone() },
-                ])
+                ];
+                Ok(edits.into_iter().chain(defaults).collect())
             }
             Self::CommentOnSchema { name, comment } => {
                 let namespace = Namespace { comment: comment.clone(), ..owned_namespace(catalog, actor, name)? };

@@ -240,6 +240,16 @@ impl Ddl {
                 AccessDdl::SetSchemaOwner { schema: name, owner: new } => {
                     vec![schema(name), role(new), owner(Object::Namespace(name.clone()))]
                 }
+                AccessDdl::SetDefaults { creator, objects, grantee, .. } => {
+                    let grantee = (grantee != PUBLIC).then(|| role(grantee));
+                    objects
+                        .schema()
+                        .map(|name| schema(name))
+                        .into_iter()
+                        .chain(grantee)
+                        .chain([role(creator)])
+                        .collect()
+                }
                 AccessDdl::OfferDecoyKey(_) => Vec::new(),
             },
             Self::Sequence(SequenceDdl::SetOwner { name, owner, .. }) => vec![identity(name), role(owner)],

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use itertools::Itertools;
-use silt_core::access::{Access, Object, Privileges, RoleId};
+use silt_core::access::{Access, FutureObjects, Object, Privileges, RoleId};
 use silt_core::catalog::Table;
 use silt_core::names::{quote_if_needed, quoted_in_full};
 use silt_core::{Column, ColumnDefault, ColumnId, ColumnType, RelationName, Result, SequenceKind};
@@ -20,6 +20,7 @@ use crate::request::{Query, ResultColumn};
 
 /// The schema `silt` and its tables belong to this extension, and so `pg_dump` leaves them out.
 const EXTENSION_OID: i64 = 13_002;
+const FIRST_DEFAULTS_OID: i64 = 16_384;
 
 /// What `silt.columns` says of a column, apart from where it is.
 #[derive(Default)]
@@ -124,6 +125,19 @@ impl RowSource {
     pub(super) async fn databases(&self) -> Result<Vec<SystemRow>> {
         let (owner, acl) = owner_and_acl(self.access(), &Object::Database);
         Ok(vec![row![crate::DATABASE, owner, acl]])
+    }
+
+    /// As in PostgreSQL, a list for one schema has only what it adds, and the others have the owner's privileges too.
+    pub(super) async fn default_privileges(&self) -> Result<Vec<SystemRow>> {
+        let rows = (FIRST_DEFAULTS_OID..).zip(&self.access().defaults).map(|(oid, ((creator, objects), acl))| {
+            let mut grants = acl.grants.clone();
+            grants.extend(objects.schema().is_none().then(|| (*creator, objects.all_privileges())));
+            let items = grants.iter().map(|(role, held)| acl_item(self.access(), *role, &held.letters(), *creator));
+            let schema_oid = objects.schema().map(|schema| namespace_oid(&self.scope.catalog, schema));
+            let kind = if *objects == FutureObjects::Schemas { "schema" } else { "relation" };
+            row![oid, creator.0, schema_oid, kind, array_text(items)]
+        });
+        Ok(rows.collect())
     }
 
     pub(super) async fn comments(&self) -> Result<Vec<SystemRow>> {

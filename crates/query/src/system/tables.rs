@@ -60,6 +60,7 @@ fn fill_of(table: &str) -> Fill {
         "roles" => |source| source.roles().boxed(),
         "role_members" => |source| source.role_members().boxed(),
         "grants" => |source| source.grants().boxed(),
+        "default_privileges" => |source| source.default_privileges().boxed(),
         "columns" => |source| source.columns().boxed(),
         "sequences" => |source| source.sequences().boxed(),
         "dependencies" => |source| source.dependencies().boxed(),

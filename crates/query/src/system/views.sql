@@ -5,6 +5,11 @@
 CREATE VIEW pg_catalog.pg_namespace AS
 SELECT oid, name AS nspname, owner_oid AS nspowner, acl::text[] AS nspacl FROM silt.schemas;
 
+CREATE VIEW pg_catalog.pg_default_acl AS
+SELECT oid, creator_oid AS defaclrole, coalesce(schema_oid, 0) AS defaclnamespace,
+       CASE kind WHEN 'schema' THEN 'n' ELSE 'r' END AS defaclobjtype, acl::text[] AS defaclacl
+FROM silt.default_privileges;
+
 CREATE VIEW pg_catalog.pg_class AS
 SELECT oid, name AS relname, schema_oid AS relnamespace, owner_oid AS relowner,
        CASE kind WHEN 'key' THEN 405 ELSE 0 END AS relam, coalesce(estimated_rows, -1) AS reltuples,

@@ -21,6 +21,7 @@ mod commands;
 mod computed_once;
 mod copy_objects;
 mod ddl_races;
+mod default_privileges;
 mod delta_memory;
 mod delta_nodes;
 mod dropped_tables;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
-use silt_core::access::{Object, Privileges, RoleId};
+use silt_core::access::{FutureObjects, Object, Privileges, RoleId};
 use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::names::{no_such_schema, quote_if_needed};
@@ -59,8 +59,10 @@ impl AccessParser<'_> {
             ("REASSIGN OWNED", self.reassign_owned()?)
         } else if self.tokens.eat("drop owned by") {
             ("DROP OWNED", self.drop_owned()?)
+        } else if self.tokens.eat("alter default privileges") {
+            ("ALTER DEFAULT PRIVILEGES", self.default_privileges()?)
         } else {
-            self.tokens.refuse(&["alter default privileges", "alter group", "alter database"])?;
+            self.tokens.refuse(&["alter group", "alter database"])?;
             return Err(self.tokens.expected("a statement about roles or privileges"));
         })
     }
@@ -70,10 +72,11 @@ impl AccessParser<'_> {
     }
 
     fn role(&mut self) -> Result<String> {
-        match self.tokens.role()? {
-            Some(name) => Ok(name),
-            None => self.look_up(|(catalog, bindings)| Ok(catalog.access.acting(bindings.settings.role)?.name.clone())),
-        }
+        self.tokens.role()?.map_or_else(|| self.current_role(), Ok)
+    }
+
+    fn current_role(&self) -> Result<String> {
+        self.look_up(|(catalog, bindings)| Ok(catalog.access.acting(bindings.settings.role)?.name.clone()))
     }
 
     fn roles(&mut self) -> Result<Vec<String>> {
@@ -215,12 +218,61 @@ impl AccessParser<'_> {
             changes = memberships(&groups, &members, is_granted);
             if is_granted { "GRANT ROLE" } else { "REVOKE ROLE" }
         };
+        self.end_of_grant(is_granted).map(|()| (verb, changes))
+    }
+
+    fn end_of_grant(&mut self, is_granted: bool) -> Result<()> {
         self.tokens.refuse(&["with grant option", "with admin option", "granted by"])?;
         // Only owners grant, so no grant depends on another, and these two words mean the same.
         if !is_granted {
             self.tokens.eat_any(&["cascade", "restrict"]);
         }
-        Ok((verb, changes))
+        Ok(())
+    }
+
+    fn default_privileges(&mut self) -> Result<Vec<AccessDdl>> {
+        let (mut creators, mut schemas) = (None, None);
+        loop {
+            if creators.is_none() && self.tokens.eat_any(&["for role", "for user"]) {
+                creators = Some(self.roles()?);
+            } else if schemas.is_none() && self.tokens.eat("in schema") {
+                schemas = Some(self.schemas()?);
+            } else {
+                break;
+            }
+        }
+        let creators = creators.map_or_else(|| self.current_role().map(|role| vec![role]), Ok)?;
+        let is_granted = !self.tokens.eat("revoke");
+        if is_granted {
+            self.tokens.expect("grant")?;
+        }
+        self.tokens.refuse(&["grant option for"])?;
+        let kinds_of_code = ["execute on functions", "execute on routines"];
+        let (privileges, objects) = match self.tokens.eat_any(&kinds_of_code) {
+            true => (None, Vec::new()),
+            false => (self.privileges()?, self.future_objects(schemas)?),
+        };
+        self.tokens.expect(if is_granted { "to" } else { "from" })?;
+        let grantees = self.roles()?;
+        self.end_of_grant(is_granted)?;
+        check_count(creators.len() * objects.len() * grantees.len())?;
+        let change =
+            |(creator, objects, grantee)| AccessDdl::SetDefaults { creator, objects, privileges, grantee, is_granted };
+        Ok(itertools::iproduct!(creators, objects, grantees).map(change).collect())
+    }
+
+    /// A sequence has the privileges of its table, and there are no functions or types of users.
+    fn future_objects(&mut self, schemas: Option<Vec<String>>) -> Result<Vec<FutureObjects>> {
+        if self.tokens.eat_any(&["sequences", "functions", "routines", "types"]) {
+            return Ok(Vec::new());
+        }
+        if self.tokens.eat("schemas") {
+            let misplaced = Error::invalid(SqlState::INVALID_GRANT, "IN SCHEMA cannot be used with ON SCHEMAS");
+            return if schemas.is_some() { Err(misplaced) } else { Ok(vec![FutureObjects::Schemas]) };
+        }
+        self.tokens.expect("tables")?;
+        Ok(schemas
+            .map_or(vec![FutureObjects::Relations], |all| all.into_iter().map(FutureObjects::RelationsIn).collect()))
     }
 
     /// Reads up to and including `ON`. Returns `None` for `ALL`.
@@ -308,6 +360,14 @@ impl AccessParser<'_> {
         let Some((catalog, _)) = self.scope else { return Ok(Vec::new()) };
         let access = &catalog.access;
         let mut changes = Vec::new();
+        for ((creator, objects), acl) in &access.defaults {
+            for grantee in acl.grants.keys().filter(|grantee| roles.contains(creator) || roles.contains(grantee)) {
+                let [creator, grantee] =
+                    [creator, grantee].map(|&id| access.name_of(id).unwrap_or("public").to_owned());
+                let objects = objects.clone();
+                changes.push(AccessDdl::SetDefaults { creator, objects, privileges: None, grantee, is_granted: false });
+            }
+        }
         for (object, role) in itertools::iproduct!(Self::all_objects(catalog), roles) {
             let (acl, grantee) = (access.acl(&object), access.roles[&role].name.clone());
             if acl.owner == role {
@@ -347,6 +407,7 @@ mod tests {
             "ALTER ROLE current_user SET silt.max_statement_timeout TO '1.5s';",
             "GRANT SELECT, INSERT ON TABLE public.t, u TO GROUP a, PUBLIC",
             "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM a CASCADE",
+            "ALTER DEFAULT PRIVILEGES FOR ROLE silt IN SCHEMA public GRANT SELECT ON TABLES TO a, PUBLIC",
             "REASSIGN OWNED BY silt TO b",
             "DROP OWNED BY pg_checkpoint",
         ];
