@@ -686,6 +686,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [History as kept checkpoints](kept-checkpoints.md): snapshots, clones, backups and erasure
 - [How long an erased row stays on nodes' disks](erasure-on-disks.md)
 - [The history of queries, and cancelling from another node](query-history.md)
+- [The console is a client](console.md)
 - [A cluster from its bucket alone](restore-in-place.md)
 
 **Real stores**

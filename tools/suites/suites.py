@@ -52,6 +52,7 @@ def scripts(budget_gigabytes: float) -> list[Suite]:
         Suite("shapes", [PYTHON, "tests/differential/shapes.py", SILT], cores=5, gigabytes=6),
         Suite("tools", unittests("tests/tools", ".venv/tools/bin/python"), cores=2, gigabytes=3),
         Suite("superset", [PYTHON, "tests/superset/run.py", SILT], cores=1, gigabytes=3),
+        Suite("watching", unittests("tests/watching"), cores=3, gigabytes=5),
         Suite("peers", unittests("tools/peers"), cores=2, gigabytes=2),
         Suite("written", [PYTHON, "tests/differential/written.py"], needs_build=False),
         Suite("doctests", ["cargo", "test", *CARGO_FLAGS, "--offline", "--doc", "--no-fail-fast"]),

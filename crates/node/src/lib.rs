@@ -4,6 +4,7 @@
 //! real process has. [`settings`] has every crate's settings in one tree, and [`memory`] derives their budgets from
 //! one limit. Flags, signals and the HTTP port are the binary's.
 
+mod console;
 mod credentials;
 pub mod memory;
 mod node_metrics;

@@ -55,10 +55,15 @@ pub struct RunningNode {
 
 impl RunningNode {
     /// The future is boxed so that it is compiled here, and not in the binary.
-    pub fn run(self, rpc: TcpListener, sql: Option<TcpListener>) -> BoxFuture<'static, Result<()>> {
+    pub fn run(
+        self,
+        rpc: TcpListener,
+        sql: Option<TcpListener>,
+        console: Option<TcpListener>,
+    ) -> BoxFuture<'static, Result<()>> {
         let running = async move {
             match (self.node.member.role, sql) {
-                (_, Some(sql)) => self.query(rpc, sql).await,
+                (_, Some(sql)) => self.query(rpc, sql, console).await,
                 (Role::Log, None) => self.log(rpc).await,
                 (_, None) => self.stop.run_until_cancelled(self.delta(rpc)).await.unwrap_or(Ok(())),
             }
@@ -115,7 +120,7 @@ impl RunningNode {
         Ok(())
     }
 
-    async fn query(&self, rpc: TcpListener, sql: TcpListener) -> Result<()> {
+    async fn query(&self, rpc: TcpListener, sql: TcpListener, console: Option<TcpListener>) -> Result<()> {
         let Some(log) = self.stop.run_until_cancelled(self.node.connect()).await else { return Ok(()) };
         let reader = self.node.open_reader(log.clone(), &self.folder.join("cache")).await;
         self.govern_query_node(&reader)?;
@@ -161,7 +166,8 @@ impl RunningNode {
         }
         let serving = async {
             let security = self.credentials.clients.clone();
-            let clients = silt_postgres::serve(sql, services, postgres, security, self.stop.clone());
+            let (_console, relayed) = crate::console::start(console, &self.node.member, &security);
+            let clients = silt_postgres::serve(sql, relayed, services, postgres, security, self.stop.clone());
             let peers = async {
                 self.stop.cancelled().await;
                 distribution.hand_over(rosters.leave_timeout).await;

@@ -14,4 +14,4 @@ mod wire;
 pub use self::listener::{SessionServices, serve};
 pub use self::session::ClientSecurity;
 pub use self::settings::PostgresSettings;
-pub use self::wire::ClientTls;
+pub use self::wire::{ClientTls, RelayedClient};

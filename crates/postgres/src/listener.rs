@@ -11,13 +11,13 @@ use silt_query::Engine;
 use silt_statements::SqlWriter;
 use silt_txn::TransactionManager;
 use tokio::net::TcpListener;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::PostgresSettings;
 use crate::session::{self, ClientSecurity, Server, SessionList};
-use crate::wire::SessionBudgets;
+use crate::wire::{NewConnection, RelayedClient, SessionBudgets};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -55,6 +55,7 @@ pub struct SessionServices {
 /// returns when none is left or their time is up.
 pub fn serve(
     listener: TcpListener,
+    mut relayed: mpsc::Receiver<RelayedClient>,
     SessionServices { node, engine, transactions, cluster_sessions, query_history }: SessionServices,
     settings: PostgresSettings,
     security: ClientSecurity,
@@ -86,12 +87,15 @@ pub fn serve(
                 () = server.drain.cancelled() => break,
                 never = &mut sweeping => never,
                 Some(_) = sessions.join_next() => {}
+                Some(client) = relayed.recv() => {
+                    sessions.spawn(session::run(NewConnection::Relayed(client), Arc::clone(&server), strangers.add()));
+                }
                 accepted = listener.accept(), if has_room => match accepted {
                     Ok((socket, _)) => {
                         if sessions.len() + 1 >= 2 * server.settings.max_connections {
                             strangers.close_oldest();
                         }
-                        sessions.spawn(session::run(socket, Arc::clone(&server), strangers.add()));
+                        sessions.spawn(session::run(NewConnection::Direct(socket), Arc::clone(&server), strangers.add()));
                     }
                     Err(error) => {
                         // Usually the process is out of file descriptors, which trying again at once will not cure.
@@ -106,7 +110,7 @@ pub fn serve(
             }
             metrics::gauge!("silt_connections").set(sessions.len() as f64);
         }
-        drop(listener);
+        drop((listener, relayed));
         let all_ended = async {
             while sessions.join_next().await.is_some() {}
             server.drop_abandoned_tables().await;

@@ -80,6 +80,10 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
     };
     gauge!("silt_delta_unspillable_bytes").set(report.unspillable_bytes as f64);
     gauge!("silt_delta_used_bytes").set(report.used_bytes as f64);
+    gauge!("silt_delta_budget_ratio").set(f64::max(
+        report.used_bytes as f64 / report.budget_bytes as f64,
+        report.unspillable_bytes as f64 / report.unspillable_budget_bytes as f64,
+    ));
     gauge!("silt_delta_budget_bytes").set(report.budget_bytes as f64);
     *node.status.lock() = DeltaStatus { is_up, is_in_step, cannot_spill, report };
     gauge!("silt_delta_applied_lsn").set(applied.0 as f64);

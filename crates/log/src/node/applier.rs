@@ -214,6 +214,7 @@ impl Applied {
         let open_checkpoint = state.catalog().open_checkpoint;
         let mut totals = Totals::of(&header.command, stamped.proposal.size_bytes());
         let writes = Vec::from_iter(header.command.batch_headers().map(|it| (it.table, it.hashes.len() as u64)));
+        metrics::counter!("silt_log_changes_total").increment(writes.iter().map(|(_, changes)| changes).sum());
         let is_routine = matches!(&header.command, Command::Maintain(command) if command.is_routine());
         if let Command::Maintain(Maintenance::NoteMarked(checkpoint)) = header.command {
             self.sequences.note_marked(checkpoint);

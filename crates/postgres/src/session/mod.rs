@@ -56,7 +56,6 @@ use silt_host::stall::StallWatch;
 use silt_query::Engine;
 use silt_statements::SqlWriter;
 use silt_txn::{CurrentValues, TransactionManager};
-use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -71,7 +70,7 @@ use self::role::LoginWatch;
 pub(crate) use self::startup::SessionList;
 use self::variables::SessionVariables;
 use crate::PostgresSettings;
-use crate::wire::{Client, ClientMessage, HeldMemory, SessionBudgets, Severity, violation};
+use crate::wire::{Client, ClientMessage, HeldMemory, NewConnection, SessionBudgets, Severity, violation};
 
 /// How long a session that is ending may take to send its last replies.
 const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -124,7 +123,7 @@ struct Session {
 }
 
 /// `displaced` says that a newer connection needs this one's place. It counts only until the login.
-pub(crate) async fn run(socket: TcpStream, server: Arc<Server>, displaced: oneshot::Receiver<()>) {
+pub(crate) async fn run(socket: NewConnection, server: Arc<Server>, displaced: oneshot::Receiver<()>) {
     let (cancel, cancelled) = watch::channel(());
     let deadline = Instant::now() + server.settings.login_timeout;
     let arrival = Box::pin(async {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use silt_core::{Error, Result};
 use silt_host::tls::Identity;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -21,7 +21,8 @@ const REQUEST_BYTES: u32 = 8;
 const SSL_REQUEST: u32 = 80_877_103;
 const GSS_REQUEST: u32 = 80_877_104;
 
-pub(crate) type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+type NetworkSocket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub(crate) type Socket = Either<NetworkSocket, DuplexStream>;
 
 /// What the node needs to offer TLS to its clients.
 #[derive(Clone)]
@@ -43,10 +44,17 @@ impl ClientTls {
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         Ok(Self { acceptor: Arc::new(config).into(), certificate: identity.certificate.as_slice().into() })
     }
+
+    pub fn config(&self) -> ServerConfig {
+        ServerConfig::clone(self.acceptor.config())
+    }
 }
 
 /// Answers the client's requests for encryption. Returns the socket, and what has been read of the next message.
-pub(crate) async fn negotiate(mut socket: TcpStream, tls: Option<&ClientTls>) -> std::io::Result<(Socket, BytesMut)> {
+pub(crate) async fn negotiate(
+    mut socket: TcpStream,
+    tls: Option<&ClientTls>,
+) -> std::io::Result<(NetworkSocket, BytesMut)> {
     // A client may ask once for each of the two kinds.
     for _ in 0..2 {
         let length = socket.read_u32().await?;

@@ -5,6 +5,7 @@ use std::os::fd::AsRawFd;
 use bytes::BytesMut;
 use nix::libc;
 use tokio::io::AsyncReadExt;
+use tokio_util::either::Either;
 
 use super::BUFFER_BYTES;
 use super::encryption::Socket;
@@ -36,7 +37,7 @@ impl InputCounts {
 
 /// What the kernel has received and not yet handed over. Encrypted bytes say nothing sure about the plain ones.
 fn waiting_bytes(socket: &Socket) -> u64 {
-    let Socket::Left(plain) = socket else { return 0 };
+    let Either::Left(Either::Left(plain)) = socket else { return 0 };
     let mut bytes: libc::c_int = 0;
     // SAFETY: The socket is open, and this request writes one integer. If it fails, that stays zero.
     unsafe { libc::ioctl(plain.as_raw_fd(), libc::FIONREAD, &raw mut bytes) };

@@ -19,10 +19,11 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::stall::{note_progress, waiting_for};
 use silt_txn::{Arrival, needs_snapshot};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use tokio_util::either::Either;
 
 pub(crate) use self::budgets::{FREE_BYTES, HeldMemory, ProtocolStep, SessionBudgets};
 pub use self::encryption::ClientTls;
@@ -48,8 +49,21 @@ const MESSAGE_COPIES: usize = 2;
 const SEND_TIME: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: usize = 128 << 10;
 
+/// A client that has reached the node by another port, and whose protocol arrives on `stream`. It logs in like any other.
+pub struct RelayedClient {
+    pub stream: DuplexStream,
+    pub address: SocketAddr,
+    pub is_encrypted: bool,
+}
+
+pub(crate) enum NewConnection {
+    Direct(TcpStream),
+    Relayed(RelayedClient),
+}
+
 pub(crate) struct Client {
     socket: Socket,
+    is_encrypted: bool,
     pub address: SocketAddr,
     input: BytesMut,
     intake: InputCounts,
@@ -77,18 +91,28 @@ pub(crate) struct Client {
 impl Client {
     /// Takes a new connection as far as its greeting, through the TLS handshake if the client asks for one.
     pub async fn accept(
-        socket: TcpStream,
+        connection: NewConnection,
         tls: Option<&ClientTls>,
         cancel: watch::Receiver<()>,
         settings: &PostgresSettings,
         budgets: SessionBudgets,
     ) -> std::io::Result<Self> {
-        let address = socket.peer_addr()?;
-        socket.set_nodelay(true).ok();
-        socket2::SockRef::from(&socket).set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE)).ok();
-        let (socket, input) = encryption::negotiate(socket, tls).await?;
+        let (socket, input, address, is_encrypted) = match connection {
+            NewConnection::Relayed(it) => (Either::Right(it.stream), BytesMut::new(), it.address, it.is_encrypted),
+            NewConnection::Direct(socket) => {
+                let address = socket.peer_addr()?;
+                socket.set_nodelay(true).ok();
+                socket2::SockRef::from(&socket)
+                    .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE))
+                    .ok();
+                let (socket, input) = encryption::negotiate(socket, tls).await?;
+                let is_encrypted = matches!(socket, Either::Right(_));
+                (Either::Left(socket), input, address, is_encrypted)
+            }
+        };
         Ok(Self {
             socket,
+            is_encrypted,
             address,
             intake: InputCounts::after(&input),
             input,
@@ -113,7 +137,7 @@ impl Client {
     }
 
     pub fn is_encrypted(&self) -> bool {
-        matches!(self.socket, Socket::Right(_))
+        self.is_encrypted
     }
 
     pub fn is_broken(&self) -> bool {

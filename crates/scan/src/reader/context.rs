@@ -3,7 +3,7 @@
 //! Each call takes many blocks and columns, and batches them into few requests. Whatever comes back is checked against
 //! the snapshot's counts, so data that is missing or short fails the read and is never taken for empty (I7).
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use datafusion::physical_plan::metrics::{Count, Time};
@@ -120,6 +120,14 @@ fn decode_vectors(
         Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
     };
     ids.iter().map(decode).collect()
+}
+
+/// This runs for each block, so the counters are found only once.
+fn count_look_ups(wanted: usize, missed: usize) {
+    static HITS: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("silt_scan_cache_hits_total"));
+    static MISSES: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("silt_scan_cache_misses_total"));
+    HITS.increment((wanted - missed) as u64);
+    MISSES.increment(missed as u64);
 }
 
 /// The reader, together with the snapshot and the counters of one scan. It is cheap to clone.
@@ -263,6 +271,7 @@ impl ReadContext {
         note_progress();
         self.counters.cache_hits.add(wanted - missed.value());
         self.counters.cache_misses.add(missed.value());
+        count_look_ups(wanted, missed.value());
 
         let mut in_files = in_files.into_iter();
         let mut in_chunks = in_chunks.into_iter();

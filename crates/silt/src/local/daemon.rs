@@ -48,6 +48,7 @@ pub struct Daemon {
     pub rpc: String,
     pub http: String,
     pub sql: Option<String>,
+    pub console: Option<String>,
     pub zone: Option<String>,
     pub pool: Option<PoolName>,
     /// The file with the first password of the role `silt`, for a query node that is given one.

@@ -1,6 +1,7 @@
 //! What a local cluster consists of, and the command line and ports of each of its processes.
 //!
-//! From the first port P, query node n answers SQL at P + n - 1. From P + 500, each process has two ports, for RPC and
+//! From the first port P, query node n answers SQL at P + n - 1, and has its console 230 above that.
+//! From P + 500, each process has two ports, for RPC and
 //! HTTP: the autoscaler and the emulator, which have one each, then the log nodes, room for the delta nodes, and the
 //! query nodes. A query node of another pool than the default one takes the ports of the highest n that is free.
 
@@ -242,6 +243,7 @@ impl ClusterSpec {
         let mut daemon = self.daemon(format!("{prefix}-{number}"), Some(role), port_pair);
         daemon.pool = pool;
         daemon.sql = (role == Role::Query).then(|| self.address(slot - 1));
+        daemon.console = (role == Role::Query).then(|| self.address(MOST_QUERY_NODES + slot - 1));
         daemon.zone = self.zones.map(|zones| format!("zone-{}", (number - 1) % zones.max(1) + 1));
         let join = Vec::from_iter((1..=LOG_NODES).map(|port_pair| self.inner_addresses(port_pair).0));
         let (store, variables) = self.store_and_variables();
@@ -256,6 +258,7 @@ impl ClusterSpec {
             ("advertise", Some(daemon.rpc.clone())),
             ("http-listen", Some(daemon.http.clone())),
             ("sql-listen", daemon.sql.clone()),
+            ("console-listen", daemon.console.clone()),
             ("data-dir", Some(daemon.folder.display().to_string())),
             ("store", Some(store)),
             ("delta-budget", self.delta_budget_bytes.map(|bytes| bytes.to_string())),
@@ -300,6 +303,7 @@ impl ClusterSpec {
             rpc,
             http,
             sql: None,
+            console: None,
             zone: None,
             pool: None,
             password_file: self.admin_password_file.clone().filter(|_| role == Some(Role::Query)),

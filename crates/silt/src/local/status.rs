@@ -47,7 +47,7 @@ fn as_json(plan: &ClusterSpec, seen: &[(&Daemon, ProcessStatus)]) -> serde_json:
                 "name": daemon.name, "role": role, "pid": pid, "state": state, "leader": leader,
                 "replica_group": group, "duty": duty, "zone": daemon.zone, "pool": daemon.pool,
                 "store_problem": store_problem,
-                "dir": dir, "rpc": daemon.rpc, "http": daemon.http, "sql": daemon.sql,
+                "dir": dir, "rpc": daemon.rpc, "http": daemon.http, "sql": daemon.sql, "console": daemon.console,
             })),
             None if daemon.name == EMULATOR => {
                 emulator =

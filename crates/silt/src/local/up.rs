@@ -160,7 +160,10 @@ impl Up {
         scale::note_end(&plan, &Tier::Delta);
         daemon::start_all(plan.autoscaler().as_slice()).await?;
         let query_nodes = plan.nodes(Role::Query);
-        println!("Silt is up: 3 log, {} delta and {} query nodes. To connect:\n", plan.delta_nodes, query_nodes.len());
+        println!("Silt is up: 3 log, {} delta and {} query nodes.", plan.delta_nodes, query_nodes.len());
+        if let Some(console) = query_nodes.iter().find_map(|node| node.console.as_ref()) {
+            println!("Its console is at http://{console}. To connect:\n");
+        }
         if let Some((host, port)) = query_nodes.iter().find_map(|node| node.sql.as_ref()?.rsplit_once(':')) {
             println!("  psql -h {host} -p {port} -U silt silt");
         }

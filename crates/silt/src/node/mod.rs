@@ -111,7 +111,7 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
         retire,
     };
     tokio::select! {
-        outcome = tokio::spawn(node.run(sockets.rpc, sockets.sql)) => outcome??,
+        outcome = tokio::spawn(node.run(sockets.rpc, sockets.sql, sockets.console)) => outcome??,
         outcome = http => outcome?,
         refusal = store_check => return Err(refusal).context(format!("cannot use {}", options.store)),
     }

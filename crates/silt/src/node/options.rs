@@ -18,6 +18,8 @@ use crate::process;
 const POSTGRES_PORT: u16 = 5432;
 const HTTP_OFFSET: u16 = 100;
 const SQL_OFFSET: u16 = 200;
+const CONSOLE_OFFSET: u16 = 330;
+const NO_CONSOLE: &str = "off";
 
 #[derive(clap::Args)]
 pub struct NodeOptions {
@@ -57,6 +59,9 @@ pub struct NodeOptions {
     /// A query node's PostgreSQL port [default: 5432, or if that is taken the port of --listen, plus 200]
     #[arg(long, env = "SILT_SQL_LISTEN", value_name = "HOST:PORT")]
     sql_listen: Option<String>,
+    /// A query node's web console, or off [default: the port of --listen, plus 330, if that is free]
+    #[arg(long, env = "SILT_CONSOLE_LISTEN", value_name = "HOST:PORT")]
+    console_listen: Option<String>,
     /// How much a delta node may hold before writes are slowed, then refused [default: 8GiB]
     #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     delta_budget: Option<u64>,
@@ -100,6 +105,7 @@ pub struct Sockets {
     pub rpc: TcpListener,
     pub http: TcpListener,
     pub sql: Option<TcpListener>,
+    pub console: Option<TcpListener>,
 }
 
 impl NodeOptions {
@@ -119,7 +125,14 @@ impl NodeOptions {
 
     /// The addresses that it was told to listen on. Its other ports are on the first one's host.
     pub fn listen_addresses(&self) -> Vec<&str> {
-        [&self.listen].into_iter().chain(&self.http_listen).chain(&self.sql_listen).map(String::as_str).collect()
+        let console = self.console_listen.iter().filter(|address| *address != NO_CONSOLE);
+        [&self.listen]
+            .into_iter()
+            .chain(&self.http_listen)
+            .chain(&self.sql_listen)
+            .chain(console)
+            .map(String::as_str)
+            .collect()
     }
 
     /// Opens the node's ports, and says how others are to find them.
@@ -137,6 +150,14 @@ impl NodeOptions {
                 Err(_) => Some(process::listen(&beside(SQL_OFFSET)).await?),
             },
             (Role::Log | Role::Delta, _) => None,
+        };
+        let console = match (self.role, self.console_listen.as_deref()) {
+            (Role::Log | Role::Delta, _) | (_, Some(NO_CONSOLE)) => None,
+            (Role::Query, Some(address)) => Some(process::listen(address).await?),
+            (Role::Query, None) => {
+                let listener = process::listen_now(&beside(CONSOLE_OFFSET)).await;
+                listener.inspect_err(|error| tracing::warn!(%error, "there is no console; give --console-listen")).ok()
+            }
         };
 
         let advertised = match &self.advertise {
@@ -157,7 +178,7 @@ impl NodeOptions {
             zone: self.zone.clone(),
             pool: self.pool.clone(),
         };
-        Ok((member, Sockets { rpc, http, sql }))
+        Ok((member, Sockets { rpc, http, sql, console }))
     }
 
     /// The address that this machine would use to reach the log. Nothing is sent.

@@ -283,8 +283,8 @@ fn print_logs(dir: &Path) {
     }
 }
 
-/// A cluster of up to 30 query nodes uses only the hundred ports from P and the hundred from P + 500, so five fit in a
-/// thousand. Whoever listens on P + 99 owns them, which holds across processes and ends with its owner. All are below
+/// A cluster of up to 30 query nodes uses only the hundred ports from P and the hundred from P + 500, but for its
+/// consoles, so five fit in a thousand. Whoever listens on P + 99 owns them, which holds across processes and ends with its owner. All are below
 /// the range that the kernel hands to outgoing connections.
 fn claim_ports() -> Option<(u16, TcpListener)> {
     let listen = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
@@ -293,7 +293,9 @@ fn claim_ports() -> Option<(u16, TcpListener)> {
         let claim = listen(port + 99)?;
         // Connecting, unlike listening, cannot get in the way of the node that is about to take the port.
         let taken = |port| std::net::TcpStream::connect(("127.0.0.1", port)).is_ok();
-        (!(port..port + 99).chain(port + 500..port + 600).any(taken)).then_some((port, claim))
+        // Another cluster's consoles may be at P + 30 or P + 530, which only a far larger cluster would need.
+        let own = [0..30, 50..99, 230..240, 500..530, 540..600].into_iter().flatten();
+        (!own.map(|offset| port + offset).any(taken)).then_some((port, claim))
     })
 }
 

@@ -1,0 +1,70 @@
+// The SQL editor, with a grid and a chart for each result.
+
+import { barChart, lineChart } from "./charts.js";
+import { element, grid, isNumberColumn, note } from "./elements.js";
+import { errorText, runScript } from "./server.js";
+
+const MAX_BARS = 50;
+const EXAMPLE = "SELECT name, live_rows FROM silt.tables ORDER BY 2 DESC LIMIT 10;";
+
+/** In seconds. It is NaN for anything but a date or a timestamp. */
+function timeOf(text) {
+  const [, day, time = "00:00", zone = ""] = /^(\d{4}-\d\d-\d\d)(?: ([\d:.]+)([-+][\d:]+)?)?$/.exec(text) ?? [];
+  return day ? Date.parse(`${day}T${time}${zone.length === 3 ? `${zone}:00` : zone}`) / 1000 : NaN;
+}
+
+/** Draws the columns of numbers against the first column. A result that has no such shape gets no chart. */
+function chartOf({ columns, rows }) {
+  const measures = [...columns.keys()].filter((place) => place > 0 && isNumberColumn(rows, place));
+  if (rows.length < 2 || !measures.length) return null;
+  const isTime = rows.every(([first]) => Number.isFinite(timeOf(first)));
+  if (!isTime && rows.length <= MAX_BARS) {
+    return element("div", {}, element("h3", {}, columns[measures[0]]), barChart(rows.map((row) => [row[0], row[measures[0]]])));
+  }
+  if (!isTime && !isNumberColumn(rows, 0)) return null;
+  const x = ([first]) => (isTime ? timeOf(first) : Number(first));
+  const sorted = rows.filter(([first]) => first !== null).sort((a, b) => x(a) - x(b));
+  const [chart, setValues] = lineChart(measures.map((place) => columns[place]), { isTime });
+  setValues([sorted.map(x), ...measures.map((place) => sorted.map((row) => (row[place] === null ? null : Number(row[place]))))]);
+  return chart;
+}
+
+function panelsOf(result) {
+  const panel = (title, width, ...content) => element("section", { className: `panel ${width}`, ariaLabel: title }, content);
+  const count = (rows) => `${rows.toLocaleString("en")} ${rows === 1 ? "row" : "rows"}`;
+  if (!result.columns.length) return [panel("Result", "", note(result.count ? `Done: ${count(result.count)}.` : "Done."))];
+  const chart = chartOf(result);
+  const width = chart && result.columns.length <= 5 ? "half" : "";
+  const table = panel("Result", width, grid(result, "NULL"), note(count(result.rows.length)));
+  return chart ? [table, panel("Chart", width, chart)] : [table];
+}
+
+export function editor() {
+  const [box, status, failure] = [element("div"), element("span", { className: "faint" }), element("p", { className: "error", role: "alert" })];
+  const start = element("button", { className: "primary", onclick: run }, "Run");
+  const stop = element("button", { disabled: true }, "Stop");
+  const panel = element("section", { className: "panel", ariaLabel: "Editor" }, box, element("div", { className: "row" }, start, stop, status), failure);
+  const keys = { "Ctrl-Enter": run, "Cmd-Enter": run, Tab: false, "Shift-Tab": false };
+  const text = CodeMirror(box, { value: EXAMPLE, mode: "text/x-pgsql", theme: "silt", lineNumbers: true, extraKeys: keys });
+  new ResizeObserver(() => text.refresh()).observe(box);
+  status.textContent = "Ctrl-Enter runs the selection, or everything. Each run is a session of its own.";
+
+  async function run() {
+    if (start.disabled) return;
+    const [stopping, began] = [new AbortController(), performance.now()];
+    stop.onclick = () => stopping.abort(new Error("Stopped. A commit that was under way may have happened."));
+    [start.disabled, stop.disabled, status.textContent, failure.textContent] = [true, false, "Running…", ""];
+    panel.parentNode.querySelectorAll(":scope > :not(:first-child)").forEach((old) => old.remove());
+    try {
+      const answer = await runScript(text.getSelection() || text.getValue(), stopping.signal);
+      status.textContent = [`${Math.round(performance.now() - began)} ms`, ...answer.notices].join(" · ");
+      panel.after(...answer.results.filter((result) => result.count !== null || !answer.error).flatMap(panelsOf));
+      if (answer.error) failure.textContent = errorText(answer.error);
+      if (answer.is_cut) failure.textContent = "These are only the first rows. The session was closed there, so the script may not have run to its end, or committed.";
+    } catch (error) {
+      [status.textContent, failure.textContent] = ["", error.message];
+    }
+    [start.disabled, stop.disabled] = [false, true];
+  }
+  return [panel];
+}

@@ -1,0 +1,31 @@
+// What is running, with a way to stop it, and what has been slow or has failed.
+
+import { button, element, gridOrNone, livePanel } from "./elements.js";
+import { query } from "./server.js";
+
+const RUNNING = `
+  SELECT pid, node, role, application_name AS application, state,
+         round(greatest(0, extract(epoch FROM now() - state_changed_at)), 1) AS seconds, query
+  FROM silt.sessions WHERE state <> 'idle' AND pid <> pg_backend_pid() ORDER BY state_changed_at LIMIT 200`;
+
+const recorded = (columns, reason, order) => `
+  SELECT date_trunc('second', started_at) AS started, role, node, ${columns}, query FROM silt.query_history
+  WHERE reason = '${reason}' AND started_at > now() - INTERVAL '1 day' ORDER BY ${order} DESC LIMIT 50`;
+
+const RECORDED = {
+  "Slowest in the last day": recorded("round(duration_ms) AS ms, rows", "slow", "duration_ms"),
+  "Latest failures": recorded("sqlstate, error", "failed", "started_at"),
+  "Latest changes to the catalog": recorded("command", "ddl", "started_at"),
+};
+
+async function running() {
+  const { columns, rows } = await query(RUNNING);
+  const signal = (label, pid) => button(label, () => query(`SELECT pg_${label.toLowerCase()}_backend(${Number(pid)})`));
+  const buttons = ([pid]) => element("div", { className: "row" }, signal("Cancel", pid), signal("Terminate", pid));
+  return gridOrNone({ columns: ["", ...columns], rows: rows.map((row) => [buttons(row), ...row]) });
+}
+
+export const queries = () => [
+  livePanel("Running", "", running),
+  ...Object.entries(RECORDED).map(([title, sql]) => livePanel(title, "", async () => gridOrNone(await query(sql)))),
+];

@@ -1,0 +1,33 @@
+// Requests to the node. The password is kept only in this module, and so goes with the page.
+
+let login = { user: "silt", password: "" };
+
+export async function post(path, body, signal) {
+  const headers = { "content-type": "application/json" };
+  const reply = await fetch(path, { method: "POST", headers, body: JSON.stringify(body), signal });
+  if (!reply.ok) throw new Error(await reply.text());
+  return reply.json();
+}
+
+/** Runs statements in a session of their own. Their error, if any, is in the answer. */
+export const runScript = (sql, signal) => post("sql", { ...login, sql }, signal);
+
+export const errorText = ({ code, message, hint }) => `${message} (${code})${hint ? `\n${hint}` : ""}`;
+
+/** The columns and rows of one query. Each value is text, or null. */
+export async function query(sql) {
+  const { results, error } = await runScript(sql);
+  if (error) throw new Error(errorText(error));
+  return results[0];
+}
+
+/** The same, as an object for each row. */
+export async function records(sql) {
+  const { columns, rows } = await query(sql);
+  return rows.map((row) => Object.fromEntries(columns.map((name, place) => [name, row[place]])));
+}
+
+export async function logIn(user, password) {
+  login = { user, password };
+  await query("SELECT 1");
+}

@@ -1,0 +1,140 @@
+//! Runs the statements of one request, in a session of their own. A browser that gives up closes that, which stops them.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio_postgres::{AsyncMessage, Client, Config, NoTls, SimpleQueryMessage};
+
+use crate::visitor::{ConsoleVisitor, SqlConnector};
+
+const MAX_ROWS: usize = 10_000;
+const MAX_VALUES: usize = 100_000;
+/// Of all that the server sends. A single row may be far larger, so the stream itself ends here.
+const MAX_REPLY_BYTES: u64 = 2 << 20;
+const BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Deserialize)]
+pub(crate) struct ConsoleScript {
+    user: String,
+    password: String,
+    sql: String,
+}
+
+#[derive(Default, Serialize)]
+pub(crate) struct ScriptAnswer {
+    results: Vec<ScriptResult>,
+    notices: Vec<String>,
+    error: Option<ScriptError>,
+    /// Whether the session was closed before its end, because the results were too large.
+    is_cut: bool,
+}
+
+#[derive(Default, Serialize)]
+struct ScriptResult {
+    columns: Vec<String>,
+    rows: Vec<Vec<Option<String>>>,
+    /// The count in its command tag, once it has ended.
+    count: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct ScriptError {
+    code: String,
+    message: String,
+    hint: Option<String>,
+}
+
+impl From<tokio_postgres::Error> for ScriptError {
+    fn from(error: tokio_postgres::Error) -> Self {
+        match error.as_db_error() {
+            Some(told) => Self {
+                code: told.code().code().to_owned(),
+                message: told.message().to_owned(),
+                hint: told.hint().map(str::to_owned),
+            },
+            None => Self {
+                code: "08006".to_owned(),
+                message: format!("the session has ended: {error}"),
+                hint: Some("The node may be stopping. The console cannot run COPY from STDIN or to STDOUT.".to_owned()),
+            },
+        }
+    }
+}
+
+pub(crate) async fn answer(
+    State(connect): State<SqlConnector>,
+    Extension(visitor): Extension<ConsoleVisitor>,
+    Json(script): Json<ConsoleScript>,
+) -> Json<ScriptAnswer> {
+    let (ours, theirs) = tokio::io::duplex(BUFFER_BYTES);
+    connect(theirs, &visitor);
+    let (input, output) = tokio::io::split(ours);
+    let (mut input, mut answer) = (input.take(MAX_REPLY_BYTES), ScriptAnswer::default());
+    match script.run(tokio::io::join(&mut input, output), &visitor, &mut answer).await {
+        Ok(()) => {}
+        Err(_) if input.limit() == 0 => answer.is_cut = true,
+        Err(error) => answer.error = Some(error.into()),
+    }
+    Json(answer)
+}
+
+impl ConsoleScript {
+    async fn run(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        visitor: &ConsoleVisitor,
+        ScriptAnswer { results, notices, is_cut, .. }: &mut ScriptAnswer,
+    ) -> Result<(), tokio_postgres::Error> {
+        let mut config = Config::new();
+        config.user(&self.user).password(&self.password).dbname("silt").application_name("silt console");
+        let (client, mut connection) = config.connect_raw(stream, NoTls).await?;
+        visitor.has_logged_in.store(true, Relaxed);
+        let driving = async move {
+            while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {
+                if let AsyncMessage::Notice(notice) = message {
+                    notices.push(notice.message().to_owned());
+                }
+            }
+            // That tells the client, which may still have rows to take.
+            drop(connection);
+            std::future::pending().await
+        };
+        *is_cut = !tokio::select! {
+            is_whole = self.gather(&client, results) => is_whole?,
+            never = driving => never,
+        };
+        Ok(())
+    }
+
+    /// Says whether it has got to the end.
+    async fn gather(&self, client: &Client, results: &mut Vec<ScriptResult>) -> Result<bool, tokio_postgres::Error> {
+        let (mut messages, mut values) = (pin!(client.simple_query_raw(&self.sql).await?), 0);
+        while let Some(message) = messages.try_next().await? {
+            if results.last().is_none_or(|last| last.count.is_some()) {
+                results.push(ScriptResult::default());
+            }
+            let result = results.last_mut().expect("one has just been added");
+            match message {
+                SimpleQueryMessage::RowDescription(columns) => {
+                    result.columns = columns.iter().map(|column| column.name().to_owned()).collect();
+                }
+                SimpleQueryMessage::Row(_) if result.rows.len() == MAX_ROWS || values >= MAX_VALUES => {
+                    return Ok(false);
+                }
+                SimpleQueryMessage::Row(row) => {
+                    values += row.len();
+                    result.rows.push((0..row.len()).map(|column| row.get(column).map(str::to_owned)).collect());
+                }
+                SimpleQueryMessage::CommandComplete(count) => result.count = Some(count),
+                _ => {}
+            }
+        }
+        Ok(true)
+    }
+}

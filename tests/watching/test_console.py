@@ -1,0 +1,138 @@
+"""The console, as a user has it in a browser."""
+
+import contextlib
+import http.client
+import json
+import pathlib
+import re
+import subprocess
+import sys
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import SILT, Browser, Cluster, free_port, outcome, running, until
+
+ENDLESS = "SELECT sum(n % 7) FROM generate_series(1, 1000000000000000) AS numbers (n)"
+MARKUP = "<b id=bold>x</b>"
+
+
+def run(browser, sql):
+    browser.click("//nav/a[.='SQL']")
+    browser.script("document.querySelector('.CodeMirror').CodeMirror.setValue(arguments[0])", sql)
+    browser.click("//button[.='Run' and not(@disabled)]")
+
+
+class OpenCluster(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = cls.enterClassContext(Cluster("--zones", 3, "--set", "query_history.write_interval=200ms"))
+        cls.admin = cls.enterClassContext(cls.cluster.connect())
+        cls.browser = cls.enterClassContext(Browser())
+        cls.address = cls.cluster.nodes("query")[0]["console"]
+
+    def setUp(self):
+        self.browser.errors()
+        self.browser.open(f"http://{self.address}/")
+
+    def test_it_shows_the_nodes_and_live_charts(self):
+        for words in ("zone-3", "leader", "delta-3", "query-2"):
+            self.browser.expect("[aria-label=Nodes]", words)
+        self.admin.execute("CREATE TABLE busy (k INT PRIMARY KEY)")
+        waiting = {"Changes a second", "Query waits", "Delta, of its budget", "Cache hits"}
+
+        def all_have_moved():
+            self.admin.execute("INSERT INTO busy SELECT generate_series(1, 500); SELECT sum(k % 3) FROM busy; SELECT k FROM busy")
+            waiting.difference_update([it for it in waiting if re.search("[1-9]", self.browser.text(f"[aria-label='{it}'] .u-value"))])
+            return not waiting
+
+        until(all_have_moved, 120, "each chart to have a value")
+        self.assertEqual(self.browser.errors(), [])
+
+    def test_the_editor_has_a_grid_and_a_chart_and_text_stays_text(self):
+        browser = self.browser
+        run(browser, f"""CREATE TABLE "{MARKUP}" AS SELECT '{MARKUP}' || n AS "{MARKUP}", n AS "n{MARKUP}" FROM generate_series(1, 3) AS numbers (n);
+                         CREATE VIEW seen AS SELECT 1; TABLE "{MARKUP}" """)
+        browser.expect("[aria-label=Result]", f"{MARKUP}3\t3")
+        browser.expect("[aria-label=Chart] .bars", f"{MARKUP}2")
+        self.assertIsNone(browser.script("return document.querySelector('b')"))
+        run(browser, f"""SELECT DATE '2027-01-01' + n, n * n AS "{MARKUP}" FROM generate_series(1, 9) AS numbers (n)""")
+        browser.expect("[aria-label=Chart] .u-legend", MARKUP)
+        for large in ("SELECT * FROM generate_series(1, 100000000)", "SELECT repeat('x', 20000000)"):
+            run(browser, large)
+            browser.expect("[aria-label=Editor]", "only the first rows")
+        run(browser, "CREATE SNAPSHOT before_it")
+        browser.expect("[aria-label=Result]", "Done.")
+        run(browser, f"SELECT '{MARKUP}'::int")
+        browser.expect("[aria-label=Editor] .error", MARKUP)
+
+        browser.click("//nav/a[.='Data']")
+        for title, words in [("Tables", MARKUP), ("Views", "seen"), ("Snapshots", "before_it"), ("Sources", "None.")]:
+            browser.expect(f"[aria-label={title}]", words)
+        browser.click("//nav/a[.='Queries']")
+        browser.expect("[aria-label='Latest failures']", f"SELECT '{MARKUP}'::int")
+        self.assertIsNone(browser.script("return document.querySelector('b')"))
+        self.assertEqual(browser.errors(), [])
+
+    def test_it_cancels_a_query_on_another_node_and_stops_its_own(self):
+        with self.cluster.connect(1, options="-c statement_timeout=200s") as victim, ThreadPoolExecutor() as pool:
+            ended = pool.submit(outcome, victim, ENDLESS)
+            self.browser.click("//nav/a[.='Queries']")
+            self.browser.click(f"//tr[td='{ENDLESS}']//button[.='Cancel']")
+            self.assertEqual(ended.result(60), "57014")
+        count = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = %s"
+        run(self.browser, ENDLESS)
+        until(lambda: outcome(self.admin, count, [ENDLESS]) == [(1,)])
+        self.browser.click("//button[.='Stop']")
+        until(lambda: outcome(self.admin, count, [ENDLESS]) == [(0,)])
+
+    def test_the_page_of_another_site_can_neither_read_it_nor_act_through_it(self):
+        script = json.dumps({"user": "silt", "password": "", "sql": "CREATE ROLE stranger"})
+        port, folder = free_port(), self.enterContext(tempfile.TemporaryDirectory())
+        pathlib.Path(folder, "index.html").write_text(f"<iframe src='http://{self.address}/'></iframe>")
+        with running([sys.executable, "-m", "http.server", "--bind=127.0.0.1", f"--directory={folder}", str(port)], port):
+            self.browser.open(f"http://127.0.0.1:{port}/")
+            send = """const [url, body, mode] = arguments, headers = {"content-type": "application/json"};
+                      return fetch(url, {method: "POST", body, mode, headers}).then(reply => reply.text(), () => "")"""
+            for mode in ("cors", "no-cors"):
+                self.assertEqual(self.browser.script(send, f"http://{self.address}/sql", script, mode), "")
+            self.assertIn("frame-ancestors", " ".join(self.browser.errors()))
+        other_name = self.address.replace("127.0.0.1", "other.test")
+        self.browser.open(f"http://{other_name}/")
+        self.browser.expect("body", "reach the console as localhost")
+
+        def status(host, **origin):
+            with contextlib.closing(http.client.HTTPConnection(self.address)) as connection:
+                connection.request("POST", "/sql", script, {"Host": host, "Content-Type": "application/json", **origin})
+                return connection.getresponse().status
+
+        refused = [status(other_name, Origin=f"http://{other_name}"), status(self.address, Origin=f"http://127.0.0.1:{port}"), status(self.address)]
+        self.assertEqual(refused, [403] * 3)
+        made = "SELECT count(*) FROM silt.roles WHERE name = 'stranger'"
+        self.assertEqual(outcome(self.admin, made), [(0,)])
+        self.assertEqual((status(self.address, Origin=f"http://{self.address}"), outcome(self.admin, made)), (200, [(1,)]))
+
+
+class LockedCluster(unittest.TestCase):
+    def test_a_role_logs_in_over_tls_and_has_only_its_own_rights(self):
+        folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        subprocess.run([SILT, "certs", "--dir", folder / "certs"], check=True, capture_output=True)
+        (folder / "password").write_text("first")
+        cluster = self.enterContext(Cluster("--certs", folder / "certs/node", "--admin-password-file", folder / "password"))
+        with cluster.connect(password="first") as admin:
+            admin.execute("CREATE USER ann PASSWORD 'second'; CREATE TABLE secrets (k INT); CREATE TABLE hers (k INT); GRANT SELECT ON hers TO ann")
+        browser = self.enterContext(Browser())
+        browser.open(f"https://{cluster.nodes('query')[1]['console']}/")
+        for user, password, words in [("silt", "", 'failed for user "silt"'), ("ann", "first", 'failed for user "ann"'), ("ann", "second", "Log out ann")]:
+            browser.fill("//input[@name='user']", user)
+            browser.fill("//input[@name='password']", password)
+            browser.click("//form/button")
+            browser.expect("body", words)
+        browser.expect("[aria-label='Query waits']", "pg_read_all_stats")
+        browser.click("//nav/a[.='Data']")
+        browser.expect("[aria-label=Tables]", "hers")
+        self.assertNotIn("secrets", browser.text("body"))
+        run(browser, "TABLE secrets")
+        browser.expect("[aria-label=Editor] .error", "42501")
+        browser.click("//button[@id='log-out']")
+        browser.expect("#login", "Password")
