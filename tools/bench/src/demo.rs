@@ -1,6 +1,7 @@
 //! `silt demo`: a cluster with a small live stream, to be poked at until Ctrl-C.
 
 use std::io::{IsTerminal, Write};
+use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::cores::Cores;
+use crate::demo_console;
 use crate::drive::{DriverState, preload};
 use crate::fleet::Fleet;
 use crate::history::NEVER;
@@ -23,6 +25,9 @@ pub struct DemoArgs {
     /// Changes a second
     #[arg(long, value_name = "N", default_value_t = 800, value_parser = clap::value_parser!(u32).range(10..))]
     rate: u32,
+    /// Only print the console's address, and open no browser
+    #[arg(long)]
+    no_browser: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -48,13 +53,18 @@ async fn show(args: DemoArgs) -> anyhow::Result<()> {
     println!("Starting 3 log, 2 delta and {} query nodes on the S3 emulator", args.cluster.query_nodes.unwrap_or(2));
     let cluster = Cluster::new(&args.cluster, 2, Cores::default())?;
     cluster.up(&[]).await?;
-    let advice = things_to_try(&cluster)?;
+    let console = demo_console::listen(&cluster).await?;
+    let console_url = format!("http://{}", console.local_addr()?);
+    let advice = things_to_try(&cluster, &console_url)?;
 
     println!("Loading {} orders and a million players", plan.shape.orders);
     let workload = Arc::new(Workload::new(plan.shape.clone()));
     let fleet = Arc::new(Fleet::new(cluster.last_status().sql_addresses(), Duration::from_secs(3)));
     preload::load(&workload, &fleet, Driver::ONLY, 2).await?;
     println!("{advice}");
+    if !args.no_browser && std::io::stdout().is_terminal() {
+        open_browser(&console_url);
+    }
 
     let run = DriverState::new(plan, workload, fleet, Instant::now(), NEVER);
     let report = async {
@@ -71,7 +81,14 @@ async fn show(args: DemoArgs) -> anyhow::Result<()> {
     tokio::select! {
         () = run.drive(Driver::ONLY) => Ok(()),
         failed = report => failed,
+        never = demo_console::serve(console, &cluster) => match never {},
     }
+}
+
+/// If that cannot be done, the user still has the address. Ctrl-C must not reach the browser.
+fn open_browser(url: &str) {
+    let mut command = tokio::process::Command::new(if cfg!(target_os = "macos") { "open" } else { "xdg-open" });
+    command.arg(url).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0).spawn().ok();
 }
 
 /// On a terminal, each status takes the place of the last, so that the instructions stay in view.
@@ -88,7 +105,7 @@ fn show_status(line: &str) {
     }
 }
 
-fn things_to_try(cluster: &Cluster) -> anyhow::Result<String> {
+fn things_to_try(cluster: &Cluster, console_url: &str) -> anyhow::Result<String> {
     let status = cluster.last_status();
     let query = status.nodes.iter().find(|node| node.sql.is_some()).context("there is no query node")?;
     let (host, port) = query.sql.as_deref().and_then(|address| address.rsplit_once(':')).unwrap_or_default();
@@ -96,7 +113,7 @@ fn things_to_try(cluster: &Cluster) -> anyhow::Result<String> {
     let (silt, dir, name, pid) = (cluster.silt.display(), cluster.dir.display(), &victim.name, victim.pid.unwrap_or(0));
     Ok(format!(
         "
-Orders are streaming in. In another terminal:
+Orders are streaming in. See them in the console, at {console_url}, or in another terminal:
 
   psql -h {host} -p {port} -U silt silt
 

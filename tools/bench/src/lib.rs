@@ -18,6 +18,7 @@ mod client;
 mod cluster;
 mod cores;
 mod demo;
+mod demo_console;
 mod drive;
 mod feed;
 mod fleet;
