@@ -14,8 +14,8 @@ import urllib.request
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 sys.path.append(str(ROOT / "tests/bugs"))
 
-from harness import SILT, Cluster, happens, outcome, until  # noqa: E402
-from sources import Origin  # noqa: E402
+from harness import SILT, Cluster, happens, outcome, until
+from sources import Origin
 
 __all__ = ["ROOT", "SILT", "Browser", "Cluster", "Origin", "call", "free_port", "happens", "outcome", "running", "until"]
 PATIENCE_SECONDS = 120

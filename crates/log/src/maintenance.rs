@@ -146,6 +146,10 @@ pub enum HistoryCommand {
     },
     /// Says that the table's files have no erased rows any more, and asks for a checkpoint that has none either.
     NoteVacuum(TableId),
+    /// Says that a backup has this snapshot.
+    NoteBackup {
+        name: String,
+    },
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).

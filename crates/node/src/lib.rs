@@ -4,6 +4,10 @@
 //! real process has. [`settings`] has every crate's settings in one tree, and [`memory`] derives their budgets from
 //! one limit. Flags, signals and the HTTP port are the binary's.
 
+// The compiler must look through a node, down to the commit of its first password, to see that it is `Send`.
+#![recursion_limit = "256"]
+
+mod cluster_gauges;
 mod console;
 mod credentials;
 pub mod memory;

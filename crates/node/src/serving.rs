@@ -186,6 +186,7 @@ impl RunningNode {
             never = distribution.release_ended_tasks() => match never {},
             never = log.keep_reporting(report) => match never {},
             Ok(never) = writing_history => match never {},
+            never = crate::cluster_gauges::keep_measuring(&log) => match never {},
             never = running => match never {},
         }
         self.leave(&log).await;

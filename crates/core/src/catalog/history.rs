@@ -53,6 +53,8 @@ pub struct KeptHistory {
     pub departed: OrdMap<Departure, Arc<DepartedTable>>,
     /// The end of the last `VACUUM FULL`. A checkpoint inherits no pack from before it, since that may hold an erased row.
     pub vacuumed_at: Lsn,
+    /// When the latest snapshot that is in a backup was taken. It is only for alerts.
+    pub backed_up_to: UnixMillis,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +101,7 @@ pub enum HistoryEdit {
         tables: BTreeSet<TableId>,
     },
     NoteVacuum(TableId),
+    NoteBackup(UnixMillis),
 }
 
 impl Default for KeptHistory {
@@ -111,6 +114,7 @@ impl Default for KeptHistory {
             marked: Lsn::ZERO,
             departed: OrdMap::new(),
             vacuumed_at: Lsn::ZERO,
+            backed_up_to: UnixMillis::ZERO,
         }
     }
 }
@@ -196,6 +200,7 @@ impl KeptHistory {
                 is_saved.then(|| DepartedTable { rows: DepartedRows::Saved(saved.clone()), ..departed.clone() })
             }),
             HistoryEdit::NoteVacuum(_) => self.vacuumed_at = lsn,
+            HistoryEdit::NoteBackup(taken) => self.backed_up_to = self.backed_up_to.max(*taken),
         }
         self.forget_expired();
     }

@@ -389,6 +389,8 @@ impl Voting {
     /// After each checkpoint, saves the state machine as of that checkpoint, and drops the entries before it.
     async fn truncate(self: Arc<Self>, wal: Wal) -> Result<()> {
         let mut erased_through = Lsn::ZERO;
+        // The last checkpoint, and since when a change has been waiting for the next.
+        let mut awaited = (Lsn::ZERO, tokio::time::Instant::now());
         loop {
             sleep(self.settings.report_interval).await;
             let [saved, purged] = {
@@ -402,6 +404,11 @@ impl Voting {
                 metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);
                 metrics::gauge!("silt_log_lsn").set(applied.state().lsn().0 as f64);
                 applied.keys.trim();
+                let covered = applied.state().catalog().checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn);
+                if covered != awaited.0 || applied.history.last_change <= covered {
+                    awaited = (covered, tokio::time::Instant::now());
+                }
+                metrics::gauge!("silt_log_checkpoint_wait_seconds").set(awaited.1.elapsed());
                 let unsaved = applied.state().catalog().checkpoint.as_ref().is_some_and(|it| it.lsn > saved);
                 let LogSettings { retention_bytes, budget_entries, .. } = self.settings;
                 (unsaved, applied.history.trim(saved, vacuumed_at, retention_bytes, budget_entries / 8))

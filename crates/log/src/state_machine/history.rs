@@ -54,6 +54,10 @@ impl StateMachine {
                 HistoryEdit::SaveDeparted { saved, tables }
             }
             HistoryCommand::NoteVacuum(table) => HistoryEdit::NoteVacuum(table),
+            HistoryCommand::NoteBackup { name } => {
+                let kept = self.catalog.history.kept_by(find(&name)?);
+                HistoryEdit::NoteBackup(kept.map_or(UnixMillis::ZERO, |kept| kept.taken.wall))
+            }
         })
     }
 

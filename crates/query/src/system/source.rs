@@ -111,7 +111,7 @@ impl RowSource {
         self.name_of(table).map(|name| (name.schema(), name.name())).unzip()
     }
 
-    pub fn names(&self) -> NameContext {
+    pub(super) fn names(&self) -> NameContext {
         NameContext::new(Arc::clone(&self.scope.catalog), &self.settings)
     }
 

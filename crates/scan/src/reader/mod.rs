@@ -27,8 +27,8 @@ mod cached_parts;
 mod context;
 mod copies;
 mod entry;
-mod file_tree;
 mod erasure;
+mod file_tree;
 #[cfg(test)]
 mod formats;
 mod gathering;

@@ -43,6 +43,9 @@ impl BackupOptions {
             let seconds = began.elapsed().as_secs_f64();
             println!("Snapshot {number} of the backup goes up to {entry}.");
             println!("Copied {} in {seconds:.1} s.", megabytes(copied_bytes));
+            if let Err(error) = snapshot.note_backed_up().await {
+                eprintln!("warning: the backup is good, but the cluster's metrics do not know of it: {error:#}");
+            }
             if let Some(keep) = self.keep {
                 let dropped = backup.keep_latest(keep.get()).await.context("the older snapshots were not dropped")?;
                 println!("Older snapshots dropped: {dropped}.");

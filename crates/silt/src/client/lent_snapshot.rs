@@ -123,6 +123,10 @@ impl LentSnapshot<'_> {
         self.run_if_ours("ALTER", LENT).await
     }
 
+    pub async fn note_backed_up(&self) -> Result<()> {
+        self.run_if_ours("ALTER", "BACKED UP").await
+    }
+
     /// It connects again each time, so that it outlasts any one query node.
     async fn run_if_ours(&self, verb: &str, rest: &str) -> Result<()> {
         let client = self.access.connection.connect().await?;

@@ -4,10 +4,9 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use tokio::process::Command;
 
 use crate::damage::{BadSyncs, Damage, OldCopy, SmallDisk, files_in, wait_until_stopped};
-use crate::harness::{Cluster, SILT, error_code, eventually, get, rows_with_retry, silt_command};
+use crate::harness::{Cluster, error_code, eventually, get, rows_with_retry, silt_command};
 use crate::load::{HURRIED, Load};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];

@@ -10,8 +10,8 @@ mod upkeep;
 mod warming;
 mod wire;
 
-mod assumed_catalogs;
 mod activity;
+mod assumed_catalogs;
 mod auto_rollups;
 mod backups;
 mod benchmark;

@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
-use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::damage::{Damage, files_in};

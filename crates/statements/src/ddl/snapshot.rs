@@ -27,6 +27,9 @@ pub(super) enum SnapshotRequest {
         name: String,
         lifetime: Option<Duration>,
     },
+    NoteBackup {
+        name: String,
+    },
     Drop {
         if_exists: bool,
         name: String,
@@ -44,7 +47,10 @@ pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<SnapshotRequest>> {
             lifetime: if tokens.is_at_end() { None } else { lifetime(tokens)? },
         }
     } else if tokens.eat("alter snapshot") {
-        SnapshotRequest::Alter { name: tokens.name()?, lifetime: lifetime(tokens)? }
+        match (tokens.name()?, tokens.eat("backed up")) {
+            (name, true) => SnapshotRequest::NoteBackup { name },
+            (name, false) => SnapshotRequest::Alter { name, lifetime: lifetime(tokens)? },
+        }
     } else if tokens.eat("drop snapshot") {
         SnapshotRequest::Drop { if_exists: tokens.eat("if exists"), name: tokens.name()? }
     } else if tokens.eat("vacuum") {
@@ -89,7 +95,7 @@ pub(super) async fn perform(
 ) -> Result<Defined> {
     let verb = match request {
         SnapshotRequest::Create { .. } => "CREATE SNAPSHOT",
-        SnapshotRequest::Alter { .. } => "ALTER SNAPSHOT",
+        SnapshotRequest::Alter { .. } | SnapshotRequest::NoteBackup { .. } => "ALTER SNAPSHOT",
         SnapshotRequest::Drop { .. } => "DROP SNAPSHOT",
         SnapshotRequest::Vacuum(_) => "VACUUM",
     };
@@ -115,6 +121,7 @@ pub(super) async fn perform(
             let lifetime_ms = lifetime.map(|lifetime| lifetime.as_millis() as u64);
             (propose(HistoryCommand::Renew { name, lifetime_ms }).await, None)
         }
+        SnapshotRequest::NoteBackup { name } => (propose(HistoryCommand::NoteBackup { name }).await, None),
         SnapshotRequest::Drop { if_exists, name } => {
             (propose(HistoryCommand::Unname { name }).await, if_exists.then_some(SqlState::UNDEFINED_OBJECT))
         }
