@@ -10,6 +10,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [A cluster on one machine](local-cluster.md), and [nodes that come and go](nodes-come-and-go.md)
 - [Delta nodes at size](delta-nodes-at-size.md): open files, slow links and balance
 - [Keeping copies in different zones](zones.md)
+- [Restarting a log node while another is away](pledges.md): pledges, and their model
 - [Slow links, again](slow-links.md): why a delta node is never overtaken
 - [Slopes and limits](slopes-and-limits.md): slowing writers gradually, and the memory of delta nodes
 - [What stopped an independent reader](an-independent-reader.md) of the documents
@@ -291,7 +292,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [K-20: Arithmetic at the edge of a type gave another number](bugs/k-20-edges-of-types.md)
 - [K-21, K-13, K-22: A query does not know its transaction's time and settings](bugs/k-21-two-times-in-a-transaction.md)
 - [K-23: An upsert that its version voids is counted, and returns the stored row](bugs/k-23-ignored-upsert-is-returned.md)
-- [K-24: Writes stop if one log node restarts while another is away](bugs/k-24-restart-while-another-is-away.md)
+- [K-24: Writes stopped if one log node restarted while another was away](bugs/k-24-restart-while-another-is-away.md)
 - [K-30, L-50: A node on a copy of the store splits the cluster's objects between two stores](bugs/k-30-leader-on-a-copy.md)
 - [K-31: A drop gives an old snapshot a right back](bugs/k-31-a-drop-gives-a-right-back.md)
 - [K-33: The column that `USING` merges from an `INT` and a `BIGINT` is an `INT`](bugs/k-33-merged-integers.md)

@@ -4,6 +4,7 @@
 //! cluster                                    the epoch and first voters, put once
 //! restores/{n}.origin                        the epoch and first checkpoint of the nth restored cluster, put once
 //! restores/{n}.cluster                       that cluster's `cluster`
+//! revoked/{pledge}                           says that a log node no longer holds to that pledge
 //! line/{epoch}/{number}-{renewal}            the latest marks of the log that owns the bucket
 //! {epoch}/jobs/{job}/{attempt}-{n}.parquet       a base file
 //! {epoch}/jobs/{job}/{attempt}-{n}.index         its key index
@@ -58,6 +59,11 @@ impl ObjectName {
     /// What that cluster starts from.
     pub fn origin(restores: u32) -> Self {
         Self(format!("restores/{restores:08}.origin").into())
+    }
+
+    /// It says that a log node no longer holds to this pledge, and is never deleted.
+    pub fn revocation(pledge: u64) -> Self {
+        Self(format!("revoked/{pledge:016x}").into())
     }
 
     /// The folder of the marks of this epoch's log.

@@ -342,6 +342,7 @@ fn settings(random: &mut StdRng) -> ClusterSettings {
     delta.budget_bytes = sometimes(40_000, delta.budget_bytes);
     delta.queue_bytes = sometimes(4000, delta.queue_bytes);
     delta.staged_memory_bytes = sometimes(0, delta.staged_memory_bytes);
+    log.pledge_after = ms(random, &[0, 20_000]);
     settings
 }
 

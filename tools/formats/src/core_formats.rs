@@ -87,6 +87,7 @@ fn rows_keys_and_changes() {
 fn object_names() {
     let mut record = Record::stored("object-names").constant("cluster", ObjectName::cluster());
     record = record.constant("successor", ObjectName::cluster_after(2)).constant("origin", ObjectName::origin(2));
+    record = record.constant("revocation", ObjectName::revocation(0xab));
     for (part, publisher) in [("job", Publisher::Job(JobId(12))), ("cut", Publisher::Checkpoint { lsn: Lsn(34) })] {
         let name = ObjectName::new(Epoch(0xab), publisher, 0xcd, 5, "pack");
         record = record.sample(part, Some(publisher), name.as_str(), |bytes| {

@@ -15,6 +15,7 @@
 //! moved asks only the addresses in its `--join`, until a voter that has not moved answers it. In a copy every node has
 //! moved, and by the time that they have all heard each other, none of the original's addresses is left.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -59,6 +60,13 @@ pub(super) struct AddressClaim {
     pub address: String,
 }
 
+/// A node's [promise](super::pledges) to exchange Raft's messages only with these voters, under these claims. It is one of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Pledge {
+    pub id: u64,
+    pub partners: BTreeMap<VoterId, AddressClaim>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ClusterIdentity {
     pub name: NodeName,
@@ -73,11 +81,23 @@ pub(super) struct ClusterIdentity {
     /// It has claimed a new address, and may be part of a copy of its cluster.
     #[serde(deserialize_with = "since::<12, _, _>")]
     pub is_moving: bool,
+    /// The pledges that bind this node.
+    #[serde(deserialize_with = "since::<16, _, _>")]
+    pub pledges: Vec<Pledge>,
 }
 
 impl ClusterIdentity {
     pub fn blank(name: NodeName, disk: u64) -> Self {
-        Self { name, disk, cluster: None, held: None, has_gone_back: false, is_moving: false }
+        Self { name, disk, cluster: None, held: None, has_gone_back: false, is_moving: false, pledges: Vec::new() }
+    }
+
+    /// Whether none of the pledge's partners is known to have another claim by now.
+    pub fn is_current(&self, pledge: &Pledge) -> bool {
+        pledge.partners.iter().all(|(&voter_id, claim)| self.claim(voter_id) == Some(claim))
+    }
+
+    fn claim(&self, voter_id: VoterId) -> Option<&AddressClaim> {
+        Some(&self.cluster.as_ref()?.voters.get(voter_id)?.claim)
     }
 
     /// Whether this disk was there when the cluster was created.
@@ -188,7 +208,29 @@ impl IdentityFile {
     }
 
     pub fn claim(&self, voter_id: VoterId) -> Option<AddressClaim> {
-        Some(self.known.lock().cluster.as_ref()?.voters.get(voter_id)?.claim.clone())
+        self.known.lock().claim(voter_id).cloned()
+    }
+
+    /// The voter's claim, unless a pledge makes this node ignore it.
+    pub fn partner(&self, voter_id: VoterId) -> Option<AddressClaim> {
+        let known = self.known.lock();
+        let claim = known.claim(voter_id)?;
+        known.pledges.iter().all(|pledge| pledge.partners.get(&voter_id) == Some(claim)).then(|| claim.clone())
+    }
+
+    pub async fn pledge_to_ignore(&self, away: &BTreeSet<VoterId>) -> Result<Pledge> {
+        let mut pledge = Pledge { id: self.host.random.next_u64(), partners: BTreeMap::new() };
+        self.update(|identity| {
+            let claims = identity.cluster.iter().flat_map(|it| &it.voters).map(|voter| voter.claim.clone());
+            pledge.partners = claims.enumerate().filter(|(voter_id, _)| !away.contains(voter_id)).collect();
+            identity.pledges.push(pledge.clone());
+        })
+        .await?;
+        Ok(pledge)
+    }
+
+    pub async fn change_pledges(&self, change: impl FnOnce(&mut Vec<Pledge>)) -> Result<()> {
+        self.update(|identity| change(&mut identity.pledges)).await
     }
 
     /// Joins the cluster, or takes its later claims.

@@ -7,6 +7,7 @@
 mod applier;
 mod checkpointed;
 mod cluster;
+mod contacts;
 mod damage;
 mod downloads;
 mod feed_filter;
@@ -19,6 +20,7 @@ mod leader;
 mod new_chunks;
 mod origin;
 mod peers;
+mod pledges;
 mod raft;
 mod recovery;
 mod replication;
@@ -47,10 +49,12 @@ use tokio_util::sync::CancellationToken;
 use self::applier::{Applier, StateImage};
 use self::cluster::{Cluster, IdentityFile};
 pub use self::cluster::{check_store_features, epoch_of};
+use self::contacts::Contacts;
 use self::downloads::Downloads;
 use self::leader::Leadership;
 pub use self::origin::{count_restores, put_origin, read_origin};
 use self::peers::Peer;
+use self::pledges::Pledges;
 use self::raft::{Append, Types, VoterId};
 use self::recovery::Floor;
 use self::runtime::seeded;
@@ -74,6 +78,9 @@ struct LogNodeState {
     settings: LogSettings,
     me: Member,
     join: Vec<String>,
+    store: Store,
+    contacts: Contacts,
+    pledges: Pledges,
     /// These three are set in turn as it starts.
     identity_file: OnceLock<IdentityFile>,
     wal: OnceLock<Wal>,
@@ -126,6 +133,9 @@ impl LogNode {
             settings,
             me,
             join,
+            store,
+            contacts: Contacts::default(),
+            pledges: Pledges::default(),
             identity_file,
             wal,
             voting,
@@ -140,10 +150,11 @@ impl LogNode {
         routes.on(&node, |node, _: DownloadCatalog| async move { Ok(node.voting()?.download().await) });
         routes.on(&node, |node, find: FindWrittenKeys| async move { node.voting()?.find_written_keys(find).await });
         peers::serve(&node, routes);
+        pledges::serve(&node, routes);
         leader::serve(&node, routes);
         witnesses::serve(&node, routes);
         let running = StopOnDrop(node.clone());
-        (Self(node), async move { running.0.run(store).await }.boxed())
+        (Self(node), async move { running.0.run().await }.boxed())
     }
 
     /// `Starting` until it has caught up, then `Up`.
@@ -178,18 +189,18 @@ impl LogNodeState {
         self.voting.read().clone().ok_or_else(not_ready)
     }
 
-    async fn run(self: &Arc<Self>, store: Store) -> Result<()> {
+    async fn run(self: &Arc<Self>) -> Result<()> {
         let seen = tokio::select! {
             biased;
             seen = self.until_gone_back() => seen,
-            outcome = self.take_part(store) => return outcome,
+            outcome = self.take_part() => return outcome,
         };
         Err(self.record_gone_back(seen).await?)
     }
 
-    async fn take_part(self: &Arc<Self>, store: Store) -> Result<()> {
+    async fn take_part(self: &Arc<Self>) -> Result<()> {
         let (appends, queue) = GroupQueue::of_leader(self.settings.commit_delay);
-        let (voting, wal) = self.start_voting(&store, appends).await?;
+        let (voting, wal) = self.start_voting(appends).await?;
         *self.voting.write() = Some(voting.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(wal.clone().keep_syncing());
@@ -197,6 +208,7 @@ impl LogNodeState {
         tasks.spawn(wal.clone().keep_spares());
         tasks.spawn(self.clone().catch_up(voting.clone(), wal.clone()));
         tasks.spawn(self.clone().track_leader(voting.clone()));
+        tasks.spawn(self.clone().keep_pledging(voting.clone()));
         tasks.spawn(self.clone().report());
         tasks.spawn(voting.clone().truncate(wal));
         tasks.spawn(voting.clone().keep_appending(queue));
@@ -204,12 +216,8 @@ impl LogNodeState {
         tasks.join_next().await.expect("there are tasks").map_err(Error::internal)?
     }
 
-    async fn start_voting(
-        &self,
-        store: &Store,
-        appends: mpsc::Sender<(Append, CommitDelay)>,
-    ) -> Result<(Arc<Voting>, Wal)> {
-        let Self { host, settings, me, .. } = self;
+    async fn start_voting(&self, appends: mpsc::Sender<(Append, CommitDelay)>) -> Result<(Arc<Voting>, Wal)> {
+        let Self { host, settings, me, store, .. } = self;
         let config = Arc::new(raft::config(settings)?);
         let identity_file = IdentityFile::open(host, &me.name).await?;
         self.identity_file.get_or_init(|| identity_file.clone());

@@ -125,11 +125,10 @@ impl Peer {
         Signed<M>: Request,
     {
         let call = async {
-            let theirs =
-                self.identity_file.claim(self.target).ok_or_else(|| Error::internal("there is no such voter"))?;
+            let theirs = self.identity_file.partner(self.target).ok_or_else(ignored)?;
             let signed = Signed { voter_id: self.voter_id, claim: self.claim.clone(), message };
             let reply = self.rpc.call(&theirs.address, &signed, wait).await?;
-            if self.identity_file.claim(self.target) == Some(theirs) { Ok(reply) } else { Err(replaced()) }
+            if self.identity_file.partner(self.target) == Some(theirs) { Ok(reply) } else { Err(ignored()) }
         };
         let result = self.stopped.run_until_cancelled(call).await;
         result.unwrap_or_else(|| Err(Error::retry("this node has stopped"))).map_err(|error| Unreachable::new(&error))
@@ -296,14 +295,18 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
 /// Clause 1: until it has recovered, a node is not [`Voting`].
 ///
 /// The sender's claim is checked again once Raft has answered. While the message waited in Raft's queue, this node may
-/// have told the sender's replacement how far its log reaches, and must acknowledge nothing beyond that.
+/// have told the sender's replacement how far its log reaches, or have offered a [pledge](super::pledges), and must
+/// acknowledge nothing beyond that.
 async fn answer<M, T>(
     node: &LogNodeState,
     Signed { voter_id, claim, message }: Signed<M>,
     handle: impl AsyncFnOnce(&Voting, M) -> Result<T>,
 ) -> Result<T> {
     let voting = node.voting()?;
-    let check_claim = || voting.identity_file.claim(voter_id).filter(|it| *it == claim).ok_or_else(replaced);
+    if voting.identity_file.claim(voter_id).as_ref() == Some(&claim) {
+        node.contacts.hear(voter_id);
+    }
+    let check_claim = || voting.identity_file.partner(voter_id).filter(|it| *it == claim).ok_or_else(ignored);
     check_claim()?;
     let reply = handle(&voting, message).await?;
     check_claim()?;
@@ -339,8 +342,8 @@ fn own_disk_is_behind() -> RPCError<Types> {
     Unreachable::new(&Error::retry("the leader's own disk is behind")).into()
 }
 
-fn replaced() -> Error {
-    Error::retry("another node has taken that voter id")
+fn ignored() -> Error {
+    Error::retry("another node has taken that voter id, or a pledge rules it out")
 }
 
 #[cfg(test)]

@@ -5,7 +5,8 @@
 //!
 //! 1. takes no part until *every* other voter has answered a fresh question with its term and last entry, unsynced ones
 //!    included. Nodes answer while they recover, so a cluster that lost power all at once comes back by itself. An
-//!    answer counts only while every voter's claim is the one under which it was given;
+//!    answer counts only while every voter's claim is the one under which it was given. Only a
+//!    [pledge](super::pledges) spares it the answers of voters that have long been away;
 //! 2. stores the highest term, its own included, as one that it has already voted in;
 //! 3. takes the highest of those last entries as its [`Floor`]. Until its own synced log reaches it, it supports no
 //!    candidate below it, itself included, and keeps asking;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
+use itertools::Itertools;
 use openraft::storage::RaftLogStorage;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,7 @@ use silt_store::Store;
 use tokio::time::{Instant, sleep};
 
 use super::cluster::{Cluster, ClusterIdentity, replaced_by};
+use super::pledges::PledgeOffer;
 use super::raft::{LogId, Vote, VoterId, genesis};
 use super::wal::Wal;
 use super::{LogNodeState, not_ready};
@@ -49,6 +52,14 @@ requests! {
 pub(super) struct RecoveryQuestion {
     nonce: u64,
     cluster: Option<Cluster>,
+    /// Present once it has read its disk.
+    asker: Option<Asker>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Asker {
+    voter_id: VoterId,
+    is_starting: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,8 +67,22 @@ pub(super) struct RecoveryAnswer {
     nonce: u64,
     identity: ClusterIdentity,
     address: String,
-    /// Present once it has read its disk.
+    /// Present once it has read its disk, unless it has a pledge under other claims.
     standing: Option<LogStanding>,
+    is_starting: bool,
+    /// Its own pledge.
+    offered: Option<PledgeOffer>,
+    /// The pledge that it keeps of an asker that is starting.
+    kept: Option<PledgeOffer>,
+}
+
+/// What counts of an answer.
+struct Heard {
+    peer: VoterId,
+    standing: LogStanding,
+    /// The cluster's record, with the claims under which it was given.
+    claims: Cluster,
+    kept: Option<PledgeOffer>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -89,6 +114,10 @@ impl Floor {
     pub fn height(&self) -> LogId {
         self.0.lock().values().map(|it| it.last).max().unwrap_or_else(genesis)
     }
+
+    pub fn is_reached(&self) -> bool {
+        self.0.lock().is_empty()
+    }
 }
 
 pub(super) async fn answer(node: Arc<LogNodeState>, question: RecoveryQuestion) -> Result<RecoveryAnswer> {
@@ -98,13 +127,25 @@ pub(super) async fn answer(node: Arc<LogNodeState>, question: RecoveryQuestion) 
     }
     // In this order, so that the standing has all that was acknowledged under any earlier claim.
     let identity = identity_file.identity();
-    let standing = node.wal.get().map(|wal| LogStanding::of(&identity, wal));
-    Ok(RecoveryAnswer { nonce: question.nonce, identity, address: node.me.rpc.clone(), standing })
+    let is_free_to_answer = identity.pledges.iter().all(|pledge| identity.is_current(pledge));
+    let standing = node.wal.get().filter(|_| is_free_to_answer).map(|wal| LogStanding::of(&identity, wal));
+    question.asker.iter().for_each(|asker| node.contacts.hear(asker.voter_id));
+    Ok(RecoveryAnswer {
+        nonce: question.nonce,
+        identity,
+        address: node.me.rpc.clone(),
+        standing,
+        is_starting: node.voting().is_err(),
+        offered: node.pledges.offered(),
+        kept: question.asker.filter(|asker| asker.is_starting).and_then(|asker| node.pledges.remind(asker.voter_id)),
+    })
 }
 
 impl LogNodeState {
-    async fn ask(&self, address: &str) -> Option<RecoveryAnswer> {
-        let question = RecoveryQuestion { nonce: self.host.random.next_u64(), cluster: self.identity_file().cluster() };
+    async fn ask(&self, address: &str, voter_id: Option<VoterId>) -> Option<RecoveryAnswer> {
+        let asker = voter_id.map(|voter_id| Asker { voter_id, is_starting: self.voting().is_err() });
+        let question =
+            RecoveryQuestion { nonce: self.host.random.next_u64(), cluster: self.identity_file().cluster(), asker };
         let answer = self.host.rpc.call(address, &question, ASK_TIMEOUT).await;
         let answer = answer.inspect_err(|error| tracing::debug!(address, ?error, "no answer")).ok();
         answer.filter(|answer| answer.nonce == question.nonce)
@@ -118,7 +159,7 @@ impl LogNodeState {
                 return Ok(cluster);
             }
             let others = self.join.iter().filter(|address| **address != self.me.rpc);
-            let answers = join_all(others.map(|address| self.ask(address))).await;
+            let answers = join_all(others.map(|address| self.ask(address, None))).await;
             if let Some(cluster) = answers.iter().flatten().find_map(|answer| answer.identity.cluster.as_ref()) {
                 identity_file.learn(cluster).await?;
             } else if let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() {
@@ -144,19 +185,16 @@ impl LogNodeState {
         }
     }
 
-    /// Asks everyone once. Yields the standing of each other voter that agrees with this node on every claim, this
-    /// node's own included, and the cluster's record with those claims.
-    fn canvass(
-        &self,
-        voter_id: VoterId,
-    ) -> impl futures::Stream<Item = Result<Option<(VoterId, LogStanding, Cluster)>>> {
+    /// Asks everyone once. Yields the answer of each other voter that agrees with this node on every claim, this
+    /// node's own included, and keeps the pledges that they offer.
+    fn canvass(&self, voter_id: VoterId) -> impl futures::Stream<Item = Result<Option<Heard>>> {
         let ClusterIdentity { cluster, is_moving, .. } = self.identity_file().identity();
         let voters = cluster.filter(|_| !is_moving).into_iter().flat_map(|cluster| cluster.voters);
         let addresses: BTreeSet<_> = voters.map(|voter| voter.claim.address).chain(self.join.iter().cloned()).collect();
         let ask = move |address: String| async move {
-            let Some(RecoveryAnswer { identity, address, standing, .. }) = self.ask(&address).await else {
-                return Ok(None);
-            };
+            let asked_in = self.pledges.round();
+            let Some(answer) = self.ask(&address, Some(voter_id)).await else { return Ok(None) };
+            let RecoveryAnswer { identity, address, standing, is_starting, offered, kept, .. } = answer;
             let Some(theirs) = identity.cluster else { return Ok(None) };
             self.identity_file().learn(&theirs).await?;
             let is_at = |voter_id: VoterId, address: &str| theirs.voters[voter_id].claim.address == address;
@@ -168,7 +206,15 @@ impl LogNodeState {
             if !identity.is_moving {
                 self.identity_file().finish_moving().await?;
             }
-            Ok(standing.map(|standing| (peer, standing, theirs)))
+            let Some(standing) = standing else { return Ok(None) };
+            self.contacts.hear(peer);
+            let names_me =
+                |offer: &PledgeOffer| offer.pledge.partners.get(&voter_id) == Some(&theirs.voters[voter_id].claim);
+            // A peer that is starting offers nothing, and is about to need what is kept here.
+            if !is_starting {
+                self.pledges.keep(peer, offered.filter(names_me), asked_in);
+            }
+            Ok(Some(Heard { peer, standing, kept: kept.filter(names_me), claims: theirs }))
         };
         addresses.into_iter().filter(|address| *address != self.me.rpc).map(ask).collect::<FuturesUnordered<_>>()
     }
@@ -178,9 +224,30 @@ impl LogNodeState {
         self.identity_file().cluster().as_ref() == Some(cluster)
     }
 
+    /// A pledge of this node's that makes these answers enough.
+    async fn find_pledge(&self, voter_id: VoterId, heard: &BTreeMap<VoterId, Heard>) -> Option<PledgeOffer> {
+        // A consent to a loss must reach every node.
+        if self.identity_file().identity().has_gone_back || heard.values().any(|it| it.standing.has_gone_back) {
+            return None;
+        }
+        for Heard { standing, claims, kept, .. } in heard.values() {
+            let Some(offer @ PledgeOffer { pledge, term, last }) = kept else { continue };
+            if standing.term >= *term
+                && standing.last >= *last
+                && pledge.partners.keys().all(|partner| *partner == voter_id || heard.contains_key(partner))
+                && self.identity_file().identity().is_current(pledge)
+                && self.is_unrevoked(pledge).await
+                && self.is_present(claims)
+            {
+                return Some(offer.clone());
+            }
+        }
+        None
+    }
+
     /// Clause 1.
     async fn hear_from_all(&self, voter_id: VoterId, voters: usize) -> Result<Standings> {
-        let mut heard = BTreeMap::new();
+        let mut heard = BTreeMap::<VoterId, Heard>::new();
         let mut complained = Instant::now();
         loop {
             self.identity_file().claim_address(voter_id, &self.me.rpc).await?;
@@ -188,11 +255,29 @@ impl LogNodeState {
             while heard.len() < voters - 1
                 && let Some(answer) = answers.next().await
             {
-                heard.extend(answer?.map(|(peer, standing, claims)| (peer, (standing, claims))));
-                heard.retain(|_, (_, claims)| self.is_present(claims));
+                heard.extend(answer?.map(|it| (it.peer, it)));
+                heard.retain(|_, it| self.is_present(&it.claims));
             }
+            // An answer that is half dealt with may hold the identity's lock.
+            drop(answers);
+            let identity = self.identity_file().identity();
             if heard.len() == voters - 1 {
+                let kept = heard.values().flat_map(|it| &it.kept).map(|offer| offer.pledge.clone());
+                let all = identity.pledges.into_iter().chain(kept).unique_by(|pledge| pledge.id).collect();
+                self.identity_file().change_pledges(|pledges| *pledges = all).await?;
                 break;
+            }
+            if let Some(offer) = self.find_pledge(voter_id, &heard).await {
+                // A pledge is made only when all earlier ones have ended, so any other on this disk is an old one.
+                self.identity_file().change_pledges(|pledges| *pledges = vec![offer.pledge.clone()]).await?;
+                self.pledges.offer(Some(offer));
+                tracing::info!("this node's pledge stands, so it need not hear from the voters that are away");
+                break;
+            }
+            for pledge in &identity.pledges {
+                if !identity.is_current(pledge) {
+                    self.try_to_end(pledge).await?;
+                }
             }
             if complained.elapsed() > COMPLAIN_EVERY {
                 complained = Instant::now();
@@ -204,7 +289,7 @@ impl LogNodeState {
             sleep(self.host.random.jitter(ASK_PAUSE)).await;
         }
         self.identity_file().finish_moving().await?;
-        Ok(Standings::from_iter(heard.into_iter().map(|(peer, (standing, _))| (peer, standing))))
+        Ok(Standings::from_iter(heard.into_iter().map(|(peer, it)| (peer, it.standing))))
     }
 
     /// Clauses 1, 2 and 5.
@@ -276,7 +361,7 @@ impl LogNodeState {
                 sleep(self.host.random.jitter(ASK_PAUSE)).await;
                 let mut answers = self.canvass(voter_id);
                 while let Some(answer) = answers.next().await {
-                    let Some((peer, standing, _)) = answer? else { continue };
+                    let Some(Heard { peer, standing, .. }) = answer? else { continue };
                     let mut peers = floor.0.lock().clone();
                     peers.insert(peer, standing);
                     // The floor must not sink because that peer has lost its disk too. A mark of having gone back has

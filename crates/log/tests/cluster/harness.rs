@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use silt_core::catalog::{Checkpoint, Member, MemberState, Role};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Lsn, ObjectName, Result, Schema, SchemaVersion, TableId};
@@ -18,13 +19,14 @@ use tracing_subscriber::fmt::format::Writer;
 pub const TABLE: TableId = TableId(1);
 pub const OTHER_TABLE: TableId = TableId(2);
 
-pub struct Cluster {
+pub struct Cluster<const VOTERS: usize = 3> {
     pub world: World,
     pub store: Store,
+    bucket: Arc<ThrottledStore<InMemory>>,
     pub settings: LogSettings,
-    pub addresses: [String; 3],
-    pub disks: [MemoryDisk; 3],
-    pub nodes: [Option<Process>; 3],
+    pub addresses: [String; VOTERS],
+    pub disks: [MemoryDisk; VOTERS],
+    pub nodes: [Option<Process>; VOTERS],
 }
 
 pub struct Process {
@@ -82,25 +84,37 @@ pub async fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
 impl Cluster {
     /// Nothing runs yet.
     pub fn blank(seed: u64, settings: LogSettings) -> Self {
+        Self::blank_of_any_size(seed, settings)
+    }
+
+    /// Up, with two tables.
+    pub async fn start(seed: u64, settings: LogSettings) -> (Self, LogClient) {
+        Self::start_of_any_size(seed, settings).await
+    }
+}
+
+impl<const VOTERS: usize> Cluster<VOTERS> {
+    fn blank_of_any_size(seed: u64, settings: LogSettings) -> Self {
         let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
         let clock: fn(&mut Writer<'_>) -> std::fmt::Result = |out| write!(out, "{:?}", tokio::time::Instant::now());
         tracing_subscriber::fmt().with_env_filter(filter).with_timer(clock).with_test_writer().try_init().ok();
         let world = World::new(seed);
         world.network.set_max_delay(Duration::from_millis(2));
+        let bucket = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
         Self {
-            store: Store::new(Arc::new(InMemory::new()), world.random.clone()),
+            store: Store::new(bucket.clone(), world.random.clone()),
+            bucket,
             settings,
-            addresses: [0, 1, 2].map(|index| format!("log-{index}:1")),
-            disks: [(); 3].map(|()| world.disk()),
-            nodes: Default::default(),
+            addresses: std::array::from_fn(|index| format!("log-{index}:1")),
+            disks: [(); VOTERS].map(|()| world.disk()),
+            nodes: [const { None }; VOTERS],
             world,
         }
     }
 
-    /// Up, with two tables.
-    pub async fn start(seed: u64, settings: LogSettings) -> (Self, LogClient) {
-        let mut cluster = Self::blank(seed, settings);
-        (0..3).for_each(|index| cluster.run(index));
+    pub async fn start_of_any_size(seed: u64, settings: LogSettings) -> (Self, LogClient) {
+        let mut cluster = Self::blank_of_any_size(seed, settings);
+        (0..VOTERS).for_each(|index| cluster.run(index));
         cluster.all_up().await;
         let client = cluster.client("client").await;
         for name in ["t", "other"] {
@@ -140,23 +154,28 @@ impl Cluster {
             if logged.replace(states()) != Some(states()) {
                 tracing::info!(states = ?states(), "waiting");
             }
-            (0..3).all(|index| self.is_up(index))
+            (0..VOTERS).all(|index| self.is_up(index))
         })
         .await;
     }
 
     pub fn leaders(&self) -> Vec<usize> {
-        (0..3).filter(|&index| self.nodes[index].as_ref().is_some_and(|it| *it.node.leading().borrow())).collect()
+        (0..VOTERS).filter(|&index| self.nodes[index].as_ref().is_some_and(|it| *it.node.leading().borrow())).collect()
     }
 
     /// The leader, then the followers.
-    pub async fn roles(&self) -> [usize; 3] {
+    pub async fn roles(&self) -> [usize; VOTERS] {
         eventually("one leader", || self.leaders().len() == 1).await;
-        [0, 1, 2].map(|offset| (self.leaders()[0] + offset) % 3)
+        std::array::from_fn(|offset| (self.leaders()[0] + offset) % VOTERS)
     }
 
     pub fn cut(&self, a: usize, b: usize) {
         self.world.network.cut(&self.addresses[a], &self.addresses[b]);
+    }
+
+    /// Each request to the store that begins from now on takes this long.
+    pub fn set_store_delay(&self, delay: Duration) {
+        self.bucket.config_mut(|config| (config.wait_get_per_call, config.wait_put_per_call) = (delay, delay));
     }
 
     pub async fn client(&self, address: &str) -> LogClient {
@@ -166,7 +185,9 @@ impl Cluster {
     /// One that can reach only this node.
     pub async fn client_of(&self, index: usize) -> LogClient {
         let address = format!("client-of-{index}");
-        (0..3).filter(|&it| it != index).for_each(|other| self.world.network.cut(&address, &self.addresses[other]));
+        (0..VOTERS)
+            .filter(|&it| it != index)
+            .for_each(|other| self.world.network.cut(&address, &self.addresses[other]));
         self.client(&address).await
     }
 }

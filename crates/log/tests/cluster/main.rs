@@ -5,6 +5,7 @@ mod copies;
 mod harness;
 mod losses;
 mod many_clients;
+mod pledges;
 mod random_faults;
 mod recovery;
 mod replacements;

@@ -135,8 +135,12 @@ async fn restart_node(cluster: &mut Cluster, index: usize) {
     }
 }
 
-async fn run(seed: u64, faults: impl AsyncFnOnce(&mut Cluster), commit_delay: CommitDelay) -> Vec<Record> {
-    let (mut cluster, client) = Cluster::start(seed, tiny()).await;
+async fn run<const VOTERS: usize>(
+    seed: u64,
+    faults: impl AsyncFnOnce(&mut Cluster<VOTERS>),
+    commit_delay: CommitDelay,
+) -> Vec<Record> {
+    let (mut cluster, client) = Cluster::start_of_any_size(seed, tiny()).await;
     let (other, seen) = (cluster.client("other").await, Observed { commit_delay, ..Observed::default() });
     let faults = async {
         faults(&mut cluster).await;
@@ -148,7 +152,7 @@ async fn run(seed: u64, faults: impl AsyncFnOnce(&mut Cluster), commit_delay: Co
 
     let (end, followed) = (write(&client, u64::MAX).await, Lsn(seen.followed.get()));
     let rest = records(&client, followed, end).await;
-    for index in 0..3 {
+    for index in 0..VOTERS {
         assert_eq!(records(&cluster.client_of(index).await, followed, end).await, rest, "node {index} differs");
     }
     let feed = [seen.feed.take(), rest].concat();
@@ -171,7 +175,11 @@ fn simulate(seed: u64, hands_over: bool, commit_delay: CommitDelay) -> Vec<Recor
     simulate_faults(seed, async |cluster| break_things(cluster, hands_over).await, commit_delay)
 }
 
-pub fn simulate_faults(seed: u64, faults: impl AsyncFnOnce(&mut Cluster), commit_delay: CommitDelay) -> Vec<Record> {
+pub fn simulate_faults<const VOTERS: usize>(
+    seed: u64,
+    faults: impl AsyncFnOnce(&mut Cluster<VOTERS>),
+    commit_delay: CommitDelay,
+) -> Vec<Record> {
     eprintln!("seed {seed}");
     tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(run(
         seed,

@@ -21,7 +21,7 @@ pub struct OldNode {
     pub process: Option<Process>,
 }
 
-impl Cluster {
+impl<const VOTERS: usize> Cluster<VOTERS> {
     /// Starts a node of the same name, on an empty disk at another address.
     pub fn replace(&mut self, index: usize, address: &str) -> OldNode {
         let address = std::mem::replace(&mut self.addresses[index], address.into());
