@@ -11,6 +11,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Delta nodes at size](delta-nodes-at-size.md): open files, slow links and balance
 - [Keeping copies in different zones](zones.md)
 - [Restarting a log node while another is away](pledges.md): pledges, and their model
+- [Replacing a lost leader sooner](failover.md)
 - [Slow links, again](slow-links.md): why a delta node is never overtaken
 - [Slopes and limits](slopes-and-limits.md): slowing writers gradually, and the memory of delta nodes
 - [What stopped an independent reader](an-independent-reader.md) of the documents

@@ -15,7 +15,7 @@ silt_core::settings! {
     pub struct LogSettings {
         /// How often the leader sends a heartbeat to the other log nodes.
         pub raft_heartbeat_interval: Duration = Duration::from_millis(100),
-        /// The log nodes elect a new leader after a little under twice this long without a heartbeat.
+        /// The log nodes replace a leader that has been silent for a little over this long, and a dead one at once.
         pub election_timeout: Duration = Duration::from_millis(800),
         /// A leader steps down when its disk is this far behind the disks of a majority.
         pub max_disk_lag: Duration = Duration::from_secs(1),

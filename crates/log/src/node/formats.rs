@@ -2,7 +2,7 @@
 
 use silt_formats::Record;
 
-use super::{applier, cluster, origin, peers, pledges, raft, recovery, wal, witnesses};
+use super::{applier, cluster, failover, origin, peers, pledges, raft, recovery, wal, witnesses};
 use crate::{FoldEverything, RenewLease, VacuumTable, WarmOutput, messages, proposal};
 
 #[test]
@@ -38,6 +38,6 @@ fn log_messages() {
         .request::<RenewLease>()
         .request::<WarmOutput>()
         .request::<VacuumTable>();
-    let record = pledges::add_requests(record);
+    let record = failover::add_requests(pledges::add_requests(record));
     witnesses::add_requests(recovery::add_requests(peers::add_requests(messages::add_requests(record)))).check();
 }

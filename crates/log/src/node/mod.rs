@@ -10,6 +10,7 @@ mod cluster;
 mod contacts;
 mod damage;
 mod downloads;
+mod failover;
 mod feed_filter;
 #[cfg(test)]
 mod formats;
@@ -109,6 +110,10 @@ struct Voting {
     leader: watch::Sender<Option<(u64, VoterId)>>,
     /// The latest term in which another node has shown itself as leader.
     heard_term: watch::Sender<u64>,
+    /// This process leads only later terms.
+    term_at_start: u64,
+    /// The term whose leader this node has [lost](failover).
+    lost_term: RwLock<Option<u64>>,
     leadership: RwLock<Option<Arc<Leadership>>>,
     /// When a client last said that it cannot reach the leader.
     heard_stranded: RwLock<Option<Instant>>,
@@ -151,6 +156,7 @@ impl LogNode {
         routes.on(&node, |node, find: FindWrittenKeys| async move { node.voting()?.find_written_keys(find).await });
         peers::serve(&node, routes);
         pledges::serve(&node, routes);
+        failover::serve(&node, routes);
         leader::serve(&node, routes);
         witnesses::serve(&node, routes);
         let running = StopOnDrop(node.clone());
@@ -209,6 +215,7 @@ impl LogNodeState {
         tasks.spawn(self.clone().catch_up(voting.clone(), wal.clone()));
         tasks.spawn(self.clone().track_leader(voting.clone()));
         tasks.spawn(self.clone().keep_pledging(voting.clone()));
+        tasks.spawn(self.clone().keep_watching_the_leader(voting.clone()));
         tasks.spawn(self.clone().report());
         tasks.spawn(voting.clone().truncate(wal));
         tasks.spawn(voting.clone().keep_appending(queue));
@@ -270,6 +277,8 @@ impl LogNodeState {
             floor,
             leader: watch::Sender::default(),
             heard_term: watch::Sender::default(),
+            term_at_start: wal.standing().0,
+            lost_term: RwLock::default(),
             leadership: RwLock::default(),
             heard_stranded: RwLock::default(),
         };

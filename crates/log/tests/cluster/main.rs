@@ -2,6 +2,7 @@
 
 mod admission;
 mod copies;
+mod failover;
 mod harness;
 mod losses;
 mod many_clients;

@@ -1,0 +1,46 @@
+# Replacing a lost leader sooner
+
+## The problem
+
+Writes and queries stopped for 1.3 to 1.6 s when the leader was killed, paused or cut off. An openraft follower waits out the leader's lease of 800 ms, and then 400 to 800 ms more,
+however it was lost. The goals were 0.5 s after a kill, and 1.5 s after a silence, for a whole zone too, and with no more needless elections.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Shorter timers | Not tried. To meet 0.5 s, a leader would have to be deposed for any hiccup of 0.3 s. |
+| Campaign as soon as a connection is refused | The other follower refuses its vote until its lease has run out, and both would campaign at the same moment. |
+| **Followers ask each other first, and the one with the longest log takes over as in a handover** | Chosen. A handover's ballot overrides the lease. Our reads confirm the term with a majority, so nothing relied on it. |
+
+Each change by itself, as the longest wait of a write or a snapshot over 30 simulated seeds:
+
+| fault | before | after |
+|---|---|---|
+| The leader is killed. | 1,574 ms | under 250 |
+| The leader is cut off. | 1,643 ms | under 1,150 |
+
+**Our first poll only asked whether the leader's process was voting.** A leader that restarted within a few milliseconds said yes, and the wait was 1,526 ms again. The poll now names the term.
+
+## Slow disks
+
+We expected disks that stall together to bring an election, believing that openraft answers a heartbeat only after the syncs before it. So we had followers answer heartbeats from memory.
+That gained nothing: `disks_that_stall_together_bring_no_election`, with stalls of up to 4 s, passed with it switched off. openraft 0.10.2 waits only for the entry that the heartbeat names. We removed it.
+
+## A whole zone
+
+A paused zone costs a query several waits, and they came one after another: for a snapshot, and then 1.25 s for a worker that has no warm standby. That was read from the code, and not measured.
+A query node now keeps probing one worker of each other zone, and gives workers in zones up after 1 s, so the two waits overlap. It costs ten small calls a second for each zone.
+
+## With real processes
+
+`tests/bugs/time_zone_loss.py` gives the longest gap of a client that asks every 20 ms. These are two rounds of an unoptimised build, at 2,000 changes a second, on nine cores of a busy machine.
+
+| fault | a write, s | a small read, s | a scan on all nodes, s |
+|---|---|---|---|
+| The leader is killed. | 0.15, 0.16 | 0.11, 0.16 | 0.12, 0.33 |
+| The leader is paused. | 1.19, 1.14 | 1.25, 1.13 | 1.31, 1.19 |
+| Its zone is killed. | 0.15, 0.14 | 0.14, 0.15 | 0.20, 0.16 |
+| Its zone is paused. | 1.09, 1.12 | 1.11, 1.11 | 1.07, 1.51 |
+| Another zone is killed. | 0.07, 0.07 | 0.08, 0.09 | 0.22, 0.27 |
+| Another zone is paused. | 0.06, 0.06 | 0.07, 0.06 | 1.04, 1.09 |
