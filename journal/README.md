@@ -447,7 +447,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [O-122: A lone write failed if its table was replaced more often than it could finish](bugs/o-122-a-table-that-keeps-being-replaced.md)
 - [O-130: A UUID or JSON inside a Parquet list or map lost its form](bugs/o-130-uuids-and-json-in-parquet-lists.md)
 - [O-131: A new identity column was numbered from a `RESTART` in the same statement](bugs/o-131-restart-of-a-new-identity.md)
-- [O-135: Two query nodes that pause at once hold up the queries of the others (open)](bugs/o-135-two-paused-readers.md)
+- [O-135: Two query nodes that pause at once held up the queries of the others](bugs/o-135-two-paused-readers.md)
 - [O-136: One call that outgrows the overflow takes a node past its memory (open)](bugs/o-136-a-call-outgrows-the-overflow.md)
 - [O-137: A load on a copy of the store is acknowledged with only a part of its input](bugs/o-137-a-load-reads-part-of-its-input.md)
 - [O-138: A deposed leader strikes off the objections that its successor keeps](bugs/o-138-a-deposed-leader-strikes-off-objections.md)

@@ -5,13 +5,13 @@
 //! kind of call cannot be left out by mistake.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::extract::{Path, State};
 use bytes::{Buf, BufMut, Bytes};
+use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
@@ -22,11 +22,12 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::transport::server::{TcpConnectInfo, TcpIncoming, TlsConnectInfo};
+use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Server};
 use tower::ServiceExt;
 
 use crate::call_stream::{self, CallStream};
+use crate::callers::{Caller, CallerSocket};
 use crate::handshakes::{self, HANDSHAKE_TIMEOUT};
 use crate::rpc::{CallError, Lane, Network, PREAMBLE, Routes};
 use crate::tls::{Certificates, NODE_NAME};
@@ -41,6 +42,8 @@ const FRAME_BYTES: u32 = 1 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer that is paused or cut off closes nothing, so only an unanswered ping reveals it.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// While a bulk call waits, its pings also show the server that its [caller](crate::callers) is alive.
+pub const BULK_PING_INTERVAL: Duration = Duration::from_millis(200);
 /// A server pings only to free what a vanished caller has left. It pings idle connections too, and a fleet has one for each
 /// pair of its nodes, so it does that seldom.
 const SERVER_PING_INTERVAL: Duration = Duration::from_secs(15);
@@ -62,18 +65,29 @@ pub fn require_tls(certificates: &Certificates) -> Result<()> {
 }
 
 /// A lazy connection to `host:port` that reconnects by itself.
-fn channel(address: &str) -> Result<Channel> {
-    channel_with_windows(address, STREAM_WINDOW_BYTES, CONNECTION_WINDOW_BYTES)
+fn channel(address: &str, lane: Lane) -> Result<Channel> {
+    let ping_interval = if lane == Lane::Bulk { BULK_PING_INTERVAL } else { PING_INTERVAL };
+    channel_with_windows(address, STREAM_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, ping_interval)
 }
 
 /// A connection for streams that may be left unread for any time. Its window has room for the windows of
 /// [`MAX_UNREAD_STREAMS`], so none of that many can hold up another.
 pub fn channel_for_unread_streams(address: &str) -> Result<Channel> {
     // The receiver gives back what it has read only once that is half of the window, so it needs twice the room.
-    channel_with_windows(address, UNREAD_STREAM_WINDOW_BYTES, 2 * MAX_UNREAD_STREAMS * UNREAD_STREAM_WINDOW_BYTES - 1)
+    channel_with_windows(
+        address,
+        UNREAD_STREAM_WINDOW_BYTES,
+        2 * MAX_UNREAD_STREAMS * UNREAD_STREAM_WINDOW_BYTES - 1,
+        PING_INTERVAL,
+    )
 }
 
-fn channel_with_windows(address: &str, stream_bytes: u32, connection_bytes: u32) -> Result<Channel> {
+fn channel_with_windows(
+    address: &str,
+    stream_bytes: u32,
+    connection_bytes: u32,
+    ping_interval: Duration,
+) -> Result<Channel> {
     let endpoint = match TLS.get() {
         Some((tls, _)) => Endpoint::from_shared(format!("https://{address}")).and_then(|it| it.tls_config(tls.clone())),
         None => Endpoint::from_shared(format!("http://{address}")),
@@ -82,7 +96,7 @@ fn channel_with_windows(address: &str, stream_bytes: u32, connection_bytes: u32)
         .map_err(|error| Error::internal(error).context(address))?
         .tcp_nodelay(true)
         .connect_timeout(CONNECT_TIMEOUT)
-        .http2_keep_alive_interval(PING_INTERVAL)
+        .http2_keep_alive_interval(ping_interval)
         .keep_alive_timeout(PING_TIMEOUT)
         .initial_stream_window_size(stream_bytes)
         .initial_connection_window_size(connection_bytes)
@@ -116,7 +130,7 @@ impl GrpcNetwork {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(unknown) => {
                 let _driven_there = self.runtime.as_ref().map(|runtime| runtime.enter());
-                let channel = channel(address)?;
+                let channel = channel(address, lane)?;
                 let connection = PeerLane { channel, stream: Mutex::default(), last_unary_reply: Mutex::default() };
                 unknown.insert(Arc::new(connection)).clone()
             }
@@ -199,8 +213,17 @@ pub fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Route
             .http2_max_pending_accept_reset_streams(Some(1 << 16))
             .add_routes(other.into_axum_router().route("/silt/{method}", unary).route(STREAM_PATH, lasting).into());
         let served = match TLS.get() {
-            Some((_, acceptor)) => server.serve_with_incoming(handshakes::admitted(listener, acceptor.clone())).await,
-            None => server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await,
+            Some((_, acceptor)) => {
+                let sockets = handshakes::admitted(listener, acceptor.clone())
+                    .map_ok(|socket| CallerSocket { caller: Caller::new(socket.get_ref().0.peer_addr().ok()), socket });
+                server.serve_with_incoming(sockets).await
+            }
+            None => {
+                let sockets = TcpIncoming::from(listener)
+                    .with_nodelay(Some(true))
+                    .map_ok(|socket| CallerSocket { caller: Caller::new(socket.peer_addr().ok()), socket });
+                server.serve_with_incoming(sockets).await
+            }
         };
         served.map_err(Error::internal)
     })
@@ -232,8 +255,7 @@ async fn answer(
         async move { Ok(tonic::Response::new(routes.answer(&method, request.into_inner()).await)) }
     });
     let mut server = tonic::server::Grpc::new(Opaque).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let secured = request.extensions().get::<TlsConnectInfo<TcpConnectInfo>>().map(TlsConnectInfo::get_ref);
-    let caller = secured.or(request.extensions().get()).and_then(TcpConnectInfo::remote_addr);
+    let caller = request.extensions().get::<Caller>().cloned();
     let call = Arc::new(IncomingCall { caller, permits: Mutex::default() });
     let response = CALL.scope(call.clone(), server.unary(service, request)).await;
     if call.permits.lock().is_empty() {
@@ -244,7 +266,7 @@ async fn answer(
 }
 
 struct IncomingCall {
-    caller: Option<SocketAddr>,
+    caller: Option<Caller>,
     permits: Mutex<Vec<OwnedSemaphorePermit>>,
 }
 
@@ -253,8 +275,8 @@ tokio::task_local! {
 }
 
 /// The far end of the connection whose request this task is answering. It is known only in [`Lane::Bulk`].
-pub fn caller() -> Option<SocketAddr> {
-    CALL.try_with(|call| call.caller).ok().flatten()
+pub fn caller() -> Option<Caller> {
+    CALL.try_with(|call| call.caller.clone()).ok().flatten()
 }
 
 /// Keeps the permit until the reply to the request that this task is answering has been written to its socket, or given up.

@@ -6,6 +6,7 @@
 
 mod budget;
 mod call_stream;
+pub mod callers;
 mod clock;
 mod cores;
 pub mod disk;
