@@ -17,6 +17,14 @@ without the margin and the ten minutes' rest that a move for balance needs. The 
 | **The highest hash outside the owner's zone** | Chosen. Owners stay where they were, and two copies are enough. |
 
 Leaving the owner out no longer finds that node, so the router now asks the roster for it. A group whose absent nodes are all in one zone counts as having every block.
-Replica groups are still formed without regard to zones, so a block's owners in two groups may share one.
+
+**Replica groups** other than the oldest have no second holders, since they stand in for each other. If each spans three zones, a ninth of the blocks have both of their owners in any one.
+
+| option | verdict |
+|---|---|
+| Give each stripe a zone in each group, by rotation | Not built. A zone with few nodes in some group would take a third of that group's work. |
+| **Groups of one zone, when every zone has enough joiners** | Chosen. No hashing changes, and their queries cross no zones. Fifty joiners make three groups instead of two, so one more copy is loaded. |
+
+A wave that is too small for that still forms groups that span zones.
 
 The tests are `with_any_one_zone_away_every_block_is_read_by_a_node_that_holds_it`, `replicas_are_in_one_zone_only_while_no_other_is_up` and the cluster's `zones.rs`.

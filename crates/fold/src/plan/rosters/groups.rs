@@ -10,6 +10,9 @@
 //!   8 nodes    [8]
 //! ```
 //!
+//! If every zone has enough joiners, each new group is of one zone, and later joiners keep it so. Whichever zone is lost, some group
+//! then still has every block, and the queries of such a group cross no zones.
+//!
 //! The oldest group is left alone for as long as it can hold the working set, because it is the one that usually stays.
 //! Each threshold for undoing something is looser than that for doing it, so a plan that has been carried out is stable.
 
@@ -35,9 +38,16 @@ pub struct GroupingInput {
     /// It is zero until queries have shown what they read.
     pub working_set_bytes: u64,
     pub most_groups: usize,
+    /// It has only the nodes that are in a zone.
+    pub zones: BTreeMap<NodeName, String>,
 }
 
 impl GroupingInput {
+    /// The zone that all of these nodes are in, if there is one.
+    fn zone_of(&self, nodes: &[NodeName]) -> Option<&String> {
+        nodes.iter().map(|node| self.zones.get(node)).all_equal_value().ok()?
+    }
+
     /// How many nodes like those of `group` hold so many copies of the working set, with their caches this full. No node
     /// counts as smaller than a typical one, or a group of small nodes would be formed and dissolved for ever.
     fn nodes_for(&self, group: &[NodeName], copies: u32, fill: f64) -> usize {
@@ -76,6 +86,8 @@ pub fn divide(rosters: &Rosters, fleet: &GroupingInput, settings: &RosterSetting
     let mut division = Division { rosters, fleet, settings, groups, free };
     division.take_back_early_joiners();
     division.top_up_or_dissolve();
+    division.form_groups_of_one_zone();
+    division.join_groups_of_one_zone();
     division.form_groups();
     division.place_the_rest();
     division.split_large_groups();
@@ -136,9 +148,47 @@ impl Division<'_> {
         }
     }
 
+    /// How many groups so many free nodes should form.
+    fn groups_for(&self, nodes: usize) -> usize {
+        ((nodes + self.usual_size() / 2) / self.usual_size()).max(1).min(nodes / self.smallest_size())
+    }
+
+    /// It forms none unless every free node's zone will then have a group. The zones take turns, in case the room runs out.
+    fn form_groups_of_one_zone(&mut self) {
+        let fleet = self.fleet;
+        let zone_of = |node: &NodeName| fleet.zones.get(node);
+        let Some(zones) = self.free.iter().map(zone_of).collect::<Option<Vec<_>>>() else { return };
+        let has_group = |zone| self.groups.iter().any(|group| fleet.zone_of(&group.nodes) == Some(zone));
+        let counts = zones.into_iter().sorted().dedup_with_count().collect_vec();
+        let wanted = counts.iter().flat_map(|&(nodes, zone)| (0..self.groups_for(nodes)).map(move |turn| (turn, zone)));
+        let wanted = wanted.sorted_by_key(|&(turn, zone)| (turn, has_group(zone)));
+        let formed = wanted.take(self.room()).map(|(_, zone)| zone).collect_vec();
+        if !counts.iter().all(|&(_, zone)| has_group(zone) || formed.contains(&zone)) {
+            return;
+        }
+        let smallest = self.smallest_size();
+        for zone in formed {
+            let nodes = self.free.extract_if(.., |node| zone_of(node) == Some(zone)).take(smallest).collect();
+            self.groups.push(Draft { number: None, nodes });
+        }
+    }
+
+    /// Adds each free node to the smallest group that is wholly in its zone, but to the oldest only if there is no other.
+    fn join_groups_of_one_zone(&mut self) {
+        let Self { fleet, groups, free, .. } = self;
+        free.retain(|node| {
+            let zone = fleet.zones.get(node);
+            let own =
+                groups.iter_mut().enumerate().filter(|(_, it)| zone.is_some() && fleet.zone_of(&it.nodes) == zone);
+            let best = own.min_by_key(|(index, group)| (*index == 0 && group.number.is_some(), group.nodes.len()));
+            let Some((_, group)) = best else { return true };
+            group.nodes.push(node.clone());
+            false
+        });
+    }
+
     fn form_groups(&mut self) {
-        let (smallest, usual) = (self.smallest_size(), self.usual_size());
-        let wanted = ((self.free.len() + usual / 2) / usual).max(1).min(self.free.len() / smallest);
+        let (smallest, wanted) = (self.smallest_size(), self.groups_for(self.free.len()));
         let is_first = self.groups.is_empty() && !self.free.is_empty();
         for _ in 0..wanted.min(self.room()).max(is_first.into()) {
             let nodes = self.free.drain(..smallest.min(self.free.len())).collect();
@@ -158,11 +208,15 @@ impl Division<'_> {
         }
     }
 
-    /// Splits a group that has grown, a few nodes at a time, to twice the usual size. Its oldest nodes stay together.
+    /// Splits a group that has grown, a few nodes at a time, to twice the usual size. The nodes of a zone stay together, and
+    /// after that the oldest.
     fn split_large_groups(&mut self) {
         for index in 0..self.groups.len() {
             let size = self.groups[index].nodes.len();
             let parts = (size / self.usual_size()).min(self.room() + 1);
+            if parts > 1 {
+                self.groups[index].nodes.sort_by_key(|node| self.fleet.zones.get(node));
+            }
             for part in (1..parts).rev() {
                 let nodes = self.groups[index].nodes.split_off(size * part / parts);
                 self.groups.push(Draft { number: None, nodes });

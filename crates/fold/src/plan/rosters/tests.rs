@@ -22,6 +22,7 @@ struct Model {
     loaded: BTreeMap<NodeName, u64>,
     /// The nodes that do not finish loading.
     stuck: BTreeSet<NodeName>,
+    zones: BTreeMap<NodeName, String>,
 }
 
 fn name(number: u32) -> NodeName {
@@ -39,6 +40,7 @@ impl Model {
             working_set_bytes: working_set_gib * GIB,
             loaded: BTreeMap::new(),
             stuck: BTreeSet::new(),
+            zones: BTreeMap::new(),
         };
         (0..4).for_each(|number| model.put(format!("delta-{number}").as_str().into(), Role::Delta, MemberState::Up));
         model.start(0..nodes);
@@ -47,6 +49,7 @@ impl Model {
     }
 
     fn put(&mut self, name: NodeName, role: Role, state: MemberState) {
+        let zone = self.zones.get(&name).cloned();
         let member = Member {
             name,
             role,
@@ -54,7 +57,7 @@ impl Model {
             rpc: String::new(),
             http: String::new(),
             sql: None,
-            zone: None,
+            zone,
             pool: <_>::default(),
         };
         self.catalog.apply(Lsn(1), &Edit::PutMember(Arc::new(member)));
@@ -176,6 +179,28 @@ fn a_morning_adds_groups_and_a_night_drops_them() {
 }
 
 #[test]
+fn with_enough_joiners_each_new_group_is_of_one_zone() {
+    let mut model = Model::new(0, 28);
+    model.zones = (0..200).map(|number| (name(number), format!("zone-{}", number % 3))).collect();
+    // Each group's nodes and zones.
+    for (joiners, groups) in [
+        (0..8, vec![(8, 3)]),
+        (8..58, vec![(8, 3), (17, 1), (16, 1), (17, 1)]),
+        (58..60, vec![(8, 3), (17, 1), (17, 1), (18, 1)]),
+        (60..200, vec![(8, 3), (22, 1), (32, 1), (32, 1), (21, 1), (32, 1), (32, 1), (21, 1)]),
+    ] {
+        model.start(joiners);
+        model.settle();
+        let zones = |roster: &Roster| roster.nodes.iter().map(|node| &model.zones[node]).unique().count();
+        let found = model.catalog.rosters.groups.iter().map(|group| (group.serving.nodes.len(), zones(&group.serving)));
+        assert_eq!(found.collect_vec(), groups);
+    }
+    model.stop(8..200);
+    model.settle();
+    assert_eq!(model.sizes(), [8]);
+}
+
+#[test]
 fn a_group_is_as_large_as_the_working_set_needs_and_has_second_holders_if_there_is_room() {
     assert_eq!(Model::new(200, 240).sizes(), [67, 67, 66]);
     assert_eq!(Model::new(200, 2000).sizes(), [200]);
@@ -194,7 +219,14 @@ fn a_group_of_large_nodes_is_not_judged_by_the_small_ones_that_join() {
     let nodes = BTreeSet::from_iter((0..44).map(name));
     let size = |number| (name(number), if number < 4 { NODE_BYTES } else { GIB });
     let bytes_by_node = (0..44).map(size).collect();
-    let fleet = GroupingInput { nodes, node_bytes: GIB, bytes_by_node, working_set_bytes: 5 * GIB, most_groups: 8 };
+    let fleet = GroupingInput {
+        nodes,
+        node_bytes: GIB,
+        bytes_by_node,
+        working_set_bytes: 5 * GIB,
+        most_groups: 8,
+        zones: BTreeMap::new(),
+    };
     let groups = groups::divide(&model.catalog.rosters, &fleet, &model.settings);
     assert_eq!(groups[0].1, model.catalog.rosters.groups[0].serving);
 }
