@@ -148,6 +148,7 @@ impl Node {
             |transaction, ddl| silt_statements::apply_ddl(transaction, ddl).boxed();
         let sources = silt_source::serve(&mut workers, transactions.clone(), resources.source_keys, alter_table);
         let keeping_rollups = engine.clone().keep_rollups(fleet.clone(), routes);
+        let watching_zones = fleet.clone().watch_other_zones();
         let advice = engine.clone().advise(self.host.clock.clone());
         let running = async move {
             tokio::select! {
@@ -155,6 +156,7 @@ impl Node {
                 never = reader.sweep() => never,
                 never = keeping_rollups => never,
                 never = advice => never,
+                never = watching_zones => never,
                 never = sources => never,
                 never = log.keep_running_tasks(&me, workers) => never,
             }

@@ -37,6 +37,7 @@ mod task_root;
 mod top_groups;
 mod warming;
 mod worker_set;
+mod zones;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

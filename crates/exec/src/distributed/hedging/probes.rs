@@ -4,7 +4,7 @@
 //! a millisecond, because the threads that serve its network go before its scans, and a stopped one answers nothing.
 //!
 //! A worker is probed only while a query waits for it or avoids it, and by one probe at a time, however many queries do.
-//! So an idle fleet sends none. The longer a query has waited, the less often it probes. Otherwise an overloaded fleet would
+//! So an idle fleet sends none, unless it has zones. The longer a query has waited, the less often it probes. Otherwise an overloaded fleet would
 //! spend ever more of its time on probes, which go before its scans.
 
 use std::sync::Arc;
@@ -22,6 +22,8 @@ use super::health::{FleetHealth, QUIET, WorkerCondition};
 use super::next_check;
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1250);
+/// A worker in a zone is given no longer than the log gives its leader, since they may have been lost together.
+const PROBE_TIMEOUT_IN_A_ZONE: Duration = Duration::from_secs(1);
 /// A probe's patience is spent in this many sleeps. If this node is itself paused, that ends only one of them, and the
 /// answer that was waiting for it is read before the next.
 const PATIENCE_STEPS: u32 = 3;
@@ -85,9 +87,10 @@ impl FailureDetector {
             self.health().probe_overdue(&worker.name);
             std::future::pending().await
         };
+        let timeout = if worker.zone.is_some() { PROBE_TIMEOUT_IN_A_ZONE } else { PROBE_TIMEOUT };
         let answer = tokio::select! {
             biased;
-            answer = self.rpc.call(&worker.rpc, &Ping, PROBE_TIMEOUT) => answer,
+            answer = self.rpc.call(&worker.rpc, &Ping, timeout) => answer,
             never = notice_silence => never,
         };
         self.health().end_probe(&worker.name, answer.is_ok(), Instant::now());
