@@ -63,7 +63,11 @@ impl RosterPlanner {
             working_set_bytes: median(reports.values().map(|report| report.working_set_bytes)),
             // Those that are down count too, or restarting a delta node would dissolve groups.
             most_groups: pool.catalog.members_with(Role::Delta).count() * settings.groups_per_delta_node,
-            zones: self.staying.iter().filter_map(|it| Some((it.clone(), pool.catalog.zone_of(it)?.to_owned()))).collect(),
+            zones: self
+                .staying
+                .iter()
+                .filter_map(|it| Some((it.clone(), pool.catalog.zone_of(it)?.to_owned())))
+                .collect(),
         };
         let mut rosters = Rosters { version: pool.rosters.version + 1, groups: pool.rosters.groups.clone() };
 
