@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import urllib.request
 
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import NewPartitions
@@ -115,6 +116,9 @@ def a_record_that_cannot_be_followed_is_named_and_can_be_skipped():
         client.execute("ALTER SOURCE s RECOPY TABLE t")
         assert happens(lambda: state(client) == ("following", None), 60), state(client)
         expect_ids(client, *range(-1000, 0), *range(1, len(bad) + 1))
+        for node in cluster.nodes("query"):
+            with urllib.request.urlopen(f"http://{node['http']}/metrics", timeout=60) as metrics:
+                assert b'silt_cluster_task_failures_total{kind="source"}' not in metrics.read(), "each ALTER SOURCE makes the next wait longer"
 
 
 @case

@@ -69,7 +69,14 @@ impl LogClient {
         let mut pause = FIRST_PAUSE;
         loop {
             let began = Instant::now();
-            let Err(error) = self.run_once(&me, task.id, &worker).await else { return };
+            let mut claim = None;
+            let Err(error) = self.run_once(&me, task.id, &worker, &mut claim).await else { return };
+            // A run that has been shut out, as by ALTER SOURCE, has not failed.
+            if claim.is_some_and(|claim| self.latest().catalog.tasks.has_superseded(claim)) {
+                pause = FIRST_PAUSE;
+                sleep(pause).await;
+                continue;
+            }
             metrics::counter!("silt_cluster_task_failures_total", "kind" => task.kind.clone()).increment(1);
             tracing::warn!(task = %task.id, kind = task.kind, %error, "the task will be run again");
             pause = if began.elapsed() > LONGEST_PAUSE { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
@@ -77,13 +84,20 @@ impl LogClient {
         }
     }
 
-    async fn run_once(&self, me: &Member, task: ClusterTaskId, worker: &TaskWorker) -> Result<()> {
+    async fn run_once(
+        &self,
+        me: &Member,
+        task: ClusterTaskId,
+        worker: &TaskWorker,
+        held: &mut Option<TaskClaim>,
+    ) -> Result<()> {
         let command = TaskCommand::Claim { task, node: me.name.clone(), rpc: me.rpc.clone() };
         let accepted = self.propose(Maintenance::Task(command)).await?;
         let [Edit::Task(ClusterTaskEdit::Put(claimed))] = &accepted.edits[..] else {
             return Err(Error::internal("a claim made no generation"));
         };
         let (claim, mut catalogs) = (claimed.latest_claim(), self.watch());
+        *held = Some(claim);
         // The task may move away and back before this node hears of either.
         let superseded = catalogs.wait_for(|catalog| catalog.tasks.has_superseded(claim)).map(drop);
         tokio::select! {
