@@ -26,4 +26,21 @@ but is slow for an `ADD COLUMN` that MySQL does at once.
 
 **Found by reading.** With `lower_case_table_names = 1`, the catalog finds `"Orders"`, while the log has only `orders`. The copy would have worked and every change been passed over. Such a name is now refused.
 
-Its speed has not been measured, and no test promotes a replica.
+**A geometry stays bytes.** Its text would lose the SRID, and the two servers do not agree on the order of the axes.
+
+No test promotes a replica.
+
+## Measured
+
+`tests/bugs/source_timing.py` used MariaDB 10.11 and 5 million orders, under [the same conditions](following-kafka.md#measured) as for Kafka. A backlog's time runs from `RESUME` until its last row is visible.
+
+| | MariaDB wrote it in | Silt | query nodes' CPU |
+|---|---|---|---|
+| The copy, once | | 7.6 s | 8.0 s |
+| 100,000 updates of one row, of uneven keys | 4.3, 4.6, 4.2 s | 0.90, 1.03, 1.16 s | 0.8, 1.0, 1.0 s |
+| 500 updates of 1,000 rows | 1.2, 1.5, 1.8 s | 2.85, 2.73, 3.02 s | 3.2, 3.1, 3.3 s |
+
+So **MariaDB can make bulk updates twice as fast as Silt follows them.** Both images of each row are spelled as text, although only the old one's key is used; that is the first thing to try.
+An idle source showed a row 4 ms after its client had exited, and 13 ms at p99, in a fully optimised build of `490e2067`.
+
+That build took 0.8, 2.9, 7.1, 10.3, 6.5 and 9.9 s for the six backlogs in turn. The cause was not MySQL's: each `ALTER SOURCE` counted as a failure of the task, and doubled the pause before its next run.

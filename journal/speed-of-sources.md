@@ -11,6 +11,7 @@ They were not timed apart, nor against that slice.
 ## Against `pg_recvlogical`
 
 Each read the same backlog in turn. Silt's time runs from `RESUME` until a query sees the last row. Both first read the log from the slot's restart point, so later runs take longer.
+Silt's times also include [a pause after `RESUME`](following-mysql.md#measured), which has since been cut.
 
 | backlog | `pg_recvlogical` | Silt | query nodes' CPU |
 |---|---|---|---|

@@ -89,7 +89,7 @@ def a_shop_is_followed_through_large_values_and_ddl():
         client.execute("CREATE VIEW prices AS SELECT id, price FROM products")
         for step in (
             "UPDATE big SET n = 1; UPDATE players SET born = born + 1 WHERE id < 50; DELETE FROM orders WHERE id % 7 = 0",
-            "UPDATE big SET id = id + 1;" * 12,
+            "UPDATE big SET id = id + 1;" * 12 + "UPDATE order_lines SET line = 2",
             f"{fill}; UPDATE big SET c0 = {LARGE_TEXT} WHERE id = 1; UPDATE big SET id = -id; UPDATE big SET id = 14 + id",
             "ALTER TABLE products ADD stock int DEFAULT 7, ALTER price TYPE numeric(14, 2); UPDATE products SET stock = NULL, price = 1e11 WHERE id < 9",
             "INSERT INTO bans SELECT generate_series(10, 99); TRUNCATE bans; INSERT INTO bans SELECT generate_series(90, 120)",

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import time
 import urllib.request
 
 from confluent_kafka import TopicPartition
@@ -119,6 +120,28 @@ def a_record_that_cannot_be_followed_is_named_and_can_be_skipped():
         for node in cluster.nodes("query"):
             with urllib.request.urlopen(f"http://{node['http']}/metrics", timeout=60) as metrics:
                 assert b'silt_cluster_task_failures_total{kind="source"}' not in metrics.read(), "each ALTER SOURCE makes the next wait longer"
+
+
+@case
+def the_halves_of_a_key_change_wait_for_each_other():
+    def half(id, op, lsn, partition, **after):
+        header = "__debezium.newkey" if op == "d" else "__debezium.oldkey"
+        return change(id, op, lsn, **after) | {"partition": partition, "headers": {header: "{}"}, "timestamp": int(time.time() - 600) * 1000}
+
+    with Broker() as broker, Cluster() as cluster:
+        client = cluster.connect()
+        broker.create("db.public.t", 2)
+        broker.send("db.public.t", half(1, "c", 1, 0, note="large"), half(9, "d", 2, 1))
+        client.execute(f"{TABLE}; {create(broker.address)}")
+        assert happens(lambda: state(client)[0] == "following", 90), "a half whose other is lost waits for ever"
+        for id, (first, second) in {
+            2: (half(1, "d", 3, 0), half(2, "c", 3, 1, note=UNAVAILABLE)),
+            3: (half(3, "c", 4, 0, note=UNAVAILABLE), half(2, "d", 4, 1)),
+        }.items():
+            broker.send("db.public.t", first)
+            assert not happens(lambda id=id: outcome(client, "SELECT id FROM t") != [(id - 1,)], 2), "one half was written alone"
+            broker.send("db.public.t", second)
+            expect_ids(client, id, table="t WHERE note = 'large'")
 
 
 @case

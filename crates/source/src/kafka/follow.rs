@@ -205,9 +205,12 @@ impl TopicFollower<'_> {
 
     /// Ends the copies once they are in, and clears an old error once every partition has been heard from.
     async fn report(&mut self) -> Result<()> {
-        if self.applier.run.source.needs_copy()
-            && self.readers.iter().all(|reader| reader.taken.next_offset >= reader.goal)
-        {
+        let source = &self.applier.run.source;
+        let is_in = |reader: &PartitionReader| {
+            reader.taken.next_offset >= reader.backlog_end
+                || source.tables[reader.place].state == MirrorState::Following
+        };
+        if source.needs_copy() && self.readers.iter().all(is_in) {
             self.commit().await?;
             let slot = SourceSlot { name: String::new(), timeline: String::new() };
             let rows = self.applier.run.progress(|progress| std::mem::take(&mut progress.rows_copied));
@@ -262,7 +265,10 @@ impl TopicFollower<'_> {
             let is_pairable =
                 may_wait && event.lsn > 0 && matches!(event.change, TopicChange::Upsert(_) | TopicChange::Delete(_));
             if let Some(half) = record.half.filter(|_| is_pairable) {
-                let sent_at = self.applier.run.now().min(UnixMillis(record.unix_millis as u64));
+                // A record that has only just come may be far older than that, as after a long transaction.
+                let is_backlog = record.offset < self.readers[index].backlog_end;
+                let now = self.applier.run.now();
+                let sent_at = if is_backlog { now.min(UnixMillis(record.unix_millis as u64)) } else { now };
                 let Some(partner) = self.meet(index, WaitingHalf { half, lsn: event.lsn, sent_at }).boxed().await?
                 else {
                     continue;

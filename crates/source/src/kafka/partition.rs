@@ -65,8 +65,8 @@ pub(super) struct PartitionReader {
     pub fetched: PartitionPosition,
     records: VecDeque<KafkaRecord>,
     batches: VecDeque<KafkaBatch>,
-    /// A copy is in once it has got this far.
-    pub goal: i64,
+    /// Where the partition ended when this reader began. A copy is in once it has got that far.
+    pub backlog_end: i64,
     /// No record is taken from this offset on.
     pub limit: i64,
     /// The offset after the last record that has been tried.
@@ -100,7 +100,7 @@ impl PartitionReader {
             fetched,
             records: VecDeque::new(),
             batches: VecDeque::new(),
-            goal: 0,
+            backlog_end: 0,
             limit: i64::MAX,
             tried: 0,
             drained_at: None,

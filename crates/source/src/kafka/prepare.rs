@@ -65,9 +65,7 @@ pub(super) async fn readers(run: &mut SourceRun, cluster: &mut KafkaCluster) -> 
                 // The broker may have forgotten the epoch along with the record.
                 reader.fetched.leader_epoch = -1;
             }
-            if table.state != MirrorState::Following {
-                reader.goal = latest[&number];
-            }
+            reader.backlog_end = latest[&number];
             readers.push(reader);
         }
     }
