@@ -40,7 +40,9 @@ No test promotes a replica.
 | 100,000 updates of one row, of uneven keys | 4.3, 4.6, 4.2 s | 0.90, 1.03, 1.16 s | 0.8, 1.0, 1.0 s |
 | 500 updates of 1,000 rows | 1.2, 1.5, 1.8 s | 2.85, 2.73, 3.02 s | 3.2, 3.1, 3.3 s |
 
-So **MariaDB can make bulk updates twice as fast as Silt follows them.** Both images of each row are spelled as text, although only the old one's key is used; that is the first thing to try.
+Both images of each row were spelled as text then, although only the old one's key is used. Skipping the rest took the bulk updates from 2.21 to 2.98 s (median 2.60) down to 1.50 to 2.22 s (1.96).
+That was nine backlogs each, of a table of 500,000, on three pairs of clusters in turn. **MariaDB still makes them faster,** in about 1.3 s.
+
 An idle source showed a row 4 ms after its client had exited, and 13 ms at p99, in a fully optimised build of `490e2067`.
 
 That build took 0.8, 2.9, 7.1, 10.3, 6.5 and 9.9 s for the six backlogs in turn. The cause was not MySQL's: each `ALTER SOURCE` counted as a failure of the task, and doubled the pause before its next run.

@@ -128,6 +128,8 @@ def every_type_is_the_same_by_the_copy_and_by_the_log():
             origin.ask(";".join(["SET sql_mode = '', time_zone = '+02:00'", *inserts]))
             if times == 1:
                 client.execute(f"CREATE SOURCE s FROM MYSQL '{URL}' FOR ALL TABLES")
+            else:
+                origin.ask("UPDATE t SET id = id + 1000")
             origin.expect_mirror(client, "(SELECT id FROM t) v")
             for at, (kind, values) in enumerate(KINDS.items()):
                 found = [text for (text,) in outcome(client, f"SELECT c{at}::text FROM t WHERE c{at} IS NOT NULL ORDER BY id")]

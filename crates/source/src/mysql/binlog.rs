@@ -7,7 +7,7 @@ use silt_core::{Error, Result, UnixMillis};
 use super::connection::{MysqlConnection, MysqlPacket};
 use super::gtids::{Gtid, GtidSet};
 use super::json;
-use super::values::{LoggedType, kind, spelled};
+use super::values::{LoggedType, spelled};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::socket::malformed;
 
@@ -144,12 +144,21 @@ pub(super) fn has_whole_rows(rows: &mut MysqlPacket, images: usize) -> Result<bo
     })
 }
 
-/// The server may have hidden columns after the table's own.
-pub(super) fn next_row(rows: &mut MysqlPacket, types: &[LoggedType], table: &OriginTable) -> Result<SentRow> {
+/// The server may have hidden columns after the table's own. Of an old row, only the key is read.
+pub(super) fn next_row(
+    rows: &mut MysqlPacket,
+    types: &[LoggedType],
+    table: &OriginTable,
+    is_old: bool,
+) -> Result<SentRow> {
     let (nulls, mut row) = (rows.bytes(types.len().div_ceil(8))?, Vec::with_capacity(types.len()));
     for (at, ty) in types.iter().enumerate() {
         match (table.columns.get(at), is_set(&nulls, at)) {
             (Some(_), true) => row.push(SentValue::Null),
+            (Some(column), false) if is_old && column.key_place.is_none() => {
+                ty.skip(rows)?;
+                row.push(SentValue::Null);
+            }
             (Some(column), false) => {
                 let value = ty.read(rows, column.type_oid, column.type_modifier as usize)?;
                 row.push(SentValue::Text(if ty.0 == LoggedType::JSON {
@@ -159,7 +168,7 @@ pub(super) fn next_row(rows: &mut MysqlPacket, types: &[LoggedType], table: &Ori
                 }));
             }
             (None, true) => {}
-            (None, false) => drop(ty.read(rows, kind::PLAIN, 0)?),
+            (None, false) => ty.skip(rows)?,
         }
     }
     Ok(row)

@@ -213,8 +213,9 @@ impl BinlogFollower<'_> {
                 }
                 while !rows.0.is_empty() {
                     let bytes_before = rows.0.len();
-                    let [old, new] = [has_old, has_new]
-                        .map(|has| has.then(|| binlog::next_row(&mut rows, types, &origin)).transpose());
+                    let [old, new] = [(has_old, true), (has_new, false)].map(|(has, is_old)| {
+                        has.then(|| binlog::next_row(&mut rows, types, &origin, is_old)).transpose()
+                    });
                     self.applier.change(*place, SentChange::new(old?, new?), bytes_before - rows.0.len()).await?;
                 }
             }

@@ -134,6 +134,20 @@ impl LoggedType {
         Ok(text.into())
     }
 
+    /// Moves past a value. Those that cost most to spell are not spelled.
+    pub fn skip(self, row: &mut MysqlPacket) -> Result<()> {
+        let packed = |digits: u8| digits / 9 * 4 + (digits % 9).div_ceil(2);
+        let width = match self {
+            Self(3 | 4, _) => 4,
+            Self(5 | 8, _) => 8,
+            Self(17, [digits, _]) => 4 + digits.min(6).div_ceil(2),
+            Self(18, [digits, _]) => 5 + digits.min(6).div_ceil(2),
+            Self(246, [precision, scale]) if scale <= precision => packed(precision - scale) + packed(scale),
+            _ => return self.read(row, kind::PLAIN, 0).map(drop),
+        };
+        row.bytes(width.into()).map(drop)
+    }
+
     fn read_bytes(self, row: &mut MysqlPacket, kind: u32, padded_bytes: usize) -> Result<Bytes> {
         let bytes = row.counted(match self {
             Self(15 | 253, [_, high]) => 1 + usize::from(high > 0),
