@@ -46,6 +46,9 @@ pub fn key_too_long() -> Error {
     Error::invalid(SqlState::LIMIT_EXCEEDED, message)
 }
 
+/// A tag, a version and two lengths.
+const USUAL_FRAMING_BYTES: usize = 16;
+
 pub(crate) const UPSERT: u8 = 0;
 pub(crate) const DELETE: u8 = 1;
 pub(crate) const MERGE: u8 = 2;
@@ -61,6 +64,7 @@ impl<'a> Change<'a> {
                 (if hint.is_some() { HINTED_MERGE } else { MERGE }, [Some(row), Some(named), hint])
             }
         };
+        out.reserve(USUAL_FRAMING_BYTES + self.key.len() + fields[0].map_or(0, <[u8]>::len));
         out.push(if self.version.is_some() { tag | VERSIONED } else { tag });
         varint::put_bytes(out, self.key);
         if let Some(version) = self.version {
@@ -71,7 +75,7 @@ impl<'a> Change<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut &'a [u8]) -> Result<Self> {
         let [tag] = varint::take_array(input)?;
         let key = varint::take_bytes(input)?;

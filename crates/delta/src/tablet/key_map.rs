@@ -110,6 +110,15 @@ impl KeyMap {
         self.older.iter().for_each(|generation| generation.table(hash).prefetch(hash));
     }
 
+    /// Call it once that has had time to arrive. It fetches the key with which [`Self::get`] will compare.
+    #[inline]
+    pub fn prefetch_key(&self, hash: KeyHash, chunks: &BTreeMap<u64, Chunk>) {
+        let find = |generation: &Generation| generation.table(hash).find(hash, |it| it.serial() >= self.stale_before);
+        if let Some(place) = find(&self.newest).or_else(|| self.older.iter().find_map(find)) {
+            chunks[&place.serial()].keys.get(place.position()).first().into_iter().for_each(prefetch);
+        }
+    }
+
     /// The key's live row.
     #[inline]
     pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<RowPointer> {

@@ -121,6 +121,7 @@ impl DeltaTablet {
     /// For each change, what the files' indexes say of its key. The answer is empty if the delta already knows the key.
     pub(super) fn look_up(&self, changes: &[OwnChange<'_>]) -> Result<Vec<Probe>> {
         changes.iter().for_each(|own| self.keys.prefetch(own.hash));
+        changes.iter().for_each(|own| self.keys.prefetch_key(own.hash, &self.chunks));
         let mut answers = vec![Probe::default(); changes.len()];
         if self.files.is_empty() {
             return Ok(answers);

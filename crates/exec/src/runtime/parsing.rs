@@ -35,7 +35,9 @@ impl ParseBudget {
     }
 
     pub async fn reserve(&self, role: RoleId, sql: &str, parameters: &[Parameter]) -> Result<ParsePermit> {
-        let bytes = tree_bytes(sql, parameters);
+        let most_bytes = sql.len() as u64 * (TOKEN_BYTES + TEXT_COPIES);
+        let bytes =
+            if parameters.is_empty() && most_bytes <= FREE_BYTES { most_bytes } else { tree_bytes(sql, parameters) };
         if bytes <= FREE_BYTES {
             return Ok(ParsePermit { _held: None });
         }

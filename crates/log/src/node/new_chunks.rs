@@ -39,9 +39,13 @@ impl NewChunks {
         let mut bytes = 0;
         for &(id, rows) in writes {
             let id = created.filter(|_| Ddl::is_alias(id)).unwrap_or(id);
-            let (Some(left), Some(table)) = (self.0.get_mut(&id), catalog.tables.get(&id)) else { continue };
+            let Some(left) = self.0.get_mut(&id) else { continue };
+            let Some(table) = catalog.tables.get(&id) else { continue };
             let begun = rows.min(*left);
             *left -= begun;
+            if *left == 0 {
+                self.0.remove(&id);
+            }
             bytes += (begun * (table.schema.columns.len() * size_of::<ColumnStats>()) as u64)
                 .min(Growth::UNCOUNTED_CHUNK_BYTES);
         }

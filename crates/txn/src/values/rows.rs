@@ -20,6 +20,9 @@ use crate::table_write::KeySelection;
 /// The pseudo-column of `COPY` that makes a row a delete.
 pub const DELETED: &str = "_deleted";
 
+/// Most statements write a row or two, so growing a buffer from nothing would be much of their cost.
+const USUAL_ROW_BYTES: usize = 256;
+
 pub struct RowWriter {
     pub table: Arc<Table>,
     pub zone: TimeZone,
@@ -137,8 +140,11 @@ impl RowWriter {
     pub fn new(table: &Arc<Table>, given: &[usize], zone: &TimeZone, settings: &TxnSettings) -> Self {
         let schema = &table.schema;
         let count = schema.columns.len();
-        let mut current =
-            PartialRow { values: vec![RowValue::Scalar(Datum::Null); count], bytes: Vec::new(), max_bytes: usize::MAX };
+        let mut current = PartialRow {
+            values: vec![RowValue::Scalar(Datum::Null); count],
+            bytes: Vec::with_capacity(USUAL_ROW_BYTES),
+            max_bytes: usize::MAX,
+        };
         let mut drawn = Vec::new();
         for (index, column) in schema.columns.iter().enumerate().filter(|(index, _)| !given.contains(index)) {
             match &column.default {
@@ -186,7 +192,7 @@ impl RowWriter {
             current,
             scratch: Vec::new(),
             key_bytes: Vec::new(),
-            row_bytes: Vec::new(),
+            row_bytes: Vec::with_capacity(USUAL_ROW_BYTES),
             batch: BatchBuilder::default(),
             batch_bytes: settings.batch_bytes,
             max_row_bytes: settings.max_row_bytes,

@@ -36,7 +36,7 @@ impl CsvFileDecoder {
         let options = &load.statement.options;
         let MatchedColumns { read, in_path, names, .. } = layout.columns(path, &options.file.csv, &load.target)?;
         let row = load.row(&names)?;
-        let forced = options.forced(&names)?;
+        let forced = options.forced(names.iter().cloned())?;
         let rule = |(field, &index): (usize, &usize)| {
             let column = row.columns[field].map(|column| &row.writer.table.schema.columns[column]);
             FieldRule {

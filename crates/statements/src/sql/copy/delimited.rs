@@ -30,8 +30,7 @@ pub(super) struct DelimitedDecoder {
 
 impl DelimitedDecoder {
     pub fn new(options: &Arc<CopyOptions>, row: &CopyRow, is_file: bool) -> Result<Self> {
-        let forced =
-            options.forced(&Vec::from_iter((0..row.columns.len()).map(|field| row.name_of(field).to_owned())))?;
+        let forced = options.forced((0..row.columns.len()).map(|field| row.name_of(field).to_owned()))?;
         let (options, header) = (options.clone(), options.header);
         Ok(Self {
             options,

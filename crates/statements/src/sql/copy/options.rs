@@ -177,11 +177,13 @@ impl CopyOptions {
     }
 
     /// What is forced on each of these columns. It is empty if nothing is.
-    pub(super) fn forced(&self, columns: &[String]) -> Result<Vec<Forced>> {
+    pub(super) fn forced(&self, columns: impl Iterator<Item = String>) -> Result<Vec<Forced>> {
         let mut named = self.force_null.iter().chain(&self.force_not_null).peekable();
         if named.peek().is_none() {
             return Ok(Vec::new());
-        } else if let Some(name) = named.find(|&name| name != ALL_COLUMNS && !columns.contains(name)) {
+        }
+        let columns = Vec::from_iter(columns);
+        if let Some(name) = named.find(|&name| name != ALL_COLUMNS && !columns.contains(name)) {
             return Err(Error::invalid(SqlState::INVALID_COLUMN_REFERENCE, format!("column \"{name}\" is not copied")));
         }
         let is_in = |list: &[String], name| list.iter().any(|listed| listed == ALL_COLUMNS || listed == name);
