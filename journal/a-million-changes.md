@@ -13,6 +13,16 @@ On one machine the three log nodes wrote 145 MB/s at 400,000 changes a second, t
 
 So a table that has 256 changes in a proposal is now compressed by column. With fewer, making twenty sets of codes costs more than the rest: 2 µs a row for 125 rows, against 0.6 for 750.
 
+These are one run each of the stream alone, with two million orders, on six cores of an overloaded machine:
+
+| | the log writes, MB/s | the feed, MB/s | cores: log, delta, query | all |
+|---|---|---|---|---|
+| LZ4 | 127 | 84 | 1.5, 1.9, 2.0 | 5.5 |
+| by column, in three runs with other switches | 84 to 86 | 56 to 57 | 1.2 to 1.4, 2.0 to 2.2, 2.1 to 2.2 | 5.4 to 5.6 |
+
+By the profile, the columns cost the query and delta nodes about 0.4 cores, and the log nodes get most of that back. Longer matches, a smaller hash table and a faster search
+saved a tenth of the compressor's time for 4% more bytes, and were not kept. Nearly no search at all gave 110 bytes.
+
 ## Slow updates
 
 At two million changes a second, the state machine's 32 MiB of keys cover under two seconds. A slower `UPDATE` redid all its rows, or read the log since its snapshot: gigabytes, through one query node.
@@ -21,6 +31,15 @@ At two million changes a second, the state machine's 32 MiB of keys cover under 
 |---|---|
 | A ring of 30 s in the state machine | Not built. Each checkpoint would write 500 MB to every log node's disk, and all commits would wait while 20 million hashes were searched. |
 | **The same hashes beside the state machine** | Chosen. They are only in memory, and are searched on another thread. The ring still validates the commit, from the LSN up to which they were searched. |
+
+A transaction updated rows of `orders` that the stream leaves alone, waited ten seconds and committed. The stream had 600,000 changes a second, which was all that nine busy cores could take, and the log was in memory. One run each:
+
+| the commit, in seconds | before | after |
+|---|---|---|
+| 1,900 rows | 0.27 | 0.16 |
+| 95,000 rows | 4.96 | 0.40 |
+
+The larger one still ends under a table lock, since its read set is the whole table. The stream's worst p99 in 5 s was 104 ms before and 218 after, which that machine's noise could explain.
 
 ## A filtered feed
 

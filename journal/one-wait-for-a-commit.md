@@ -28,3 +28,21 @@ The delay was paid three times. These are means in one run at full size, with da
 | Leases on the catalog, for which DDL waits | No other read trusts a clock. |
 | A premise for each table's name and schema | It would add 8.5 names to a transaction, for three nodes to decode and look up. |
 | The leader's intake checks for DDL | It needs no stored field, but the leader decides no other outcome, and a deposed one would need an argument of its own. |
+
+## Each change alone
+
+These are one run each of the stream alone, with two million orders, on six cores of a machine whose load was over 40. Threads waited for a core twice as long as they ran, so the waits say little.
+
+| | p50 / p99 in the last 5 s, ms | snapshots a second | the log's cores |
+|---|---|---|---|
+| before | 45 / 87 | | 1.3 |
+| all the changes | 29 / 85 | 200 | 1.0 |
+| but with snapshots | 44 / 91 | 3,200 | 1.4 |
+| but with one append in flight | 18 / 50 | 170 | 1.3 |
+| and two threads for each log node | 21 / 62 | 270 | 1.2 |
+| and one | 19 / 80 | 590 | 1.0 |
+
+- **Several appends in flight showed no gain on one machine.** They are for zones: in the simulation, with 20 ms each way between log nodes, four commits a millisecond apart each take one round trip.
+- **One thread** was not kept, because a long entry would then hold up Raft's heartbeats.
+- **Direct writes** were not built. Three processes that each overwrote and synced 64 KiB took 0.66 ms through the page cache, 0.51 directly, and 0.95 if they appended.
+- **The stream's CPU has no peak.** The largest items are waking threads on the log nodes, and building columns on the delta nodes, at 0.2 cores each.

@@ -65,3 +65,14 @@ In three alternating runs on that machine, with the commits, in thousands of row
 
 **A flaky test was right.** Under load it once counted a repeat of an `INSERT` with a subquery. Such runs were refused only if there were two or more, so a single one ran with
 the state of the statement before it. A snapshot that aged just before the last run made that case. Repeats are now told apart by type, and not by their number.
+
+**Measured again,** after [the changes to commits](one-wait-for-a-commit.md), in three alternating runs on a machine with a load of 100:
+
+| thousands of rows a second | Silt | PostgreSQL |
+|---|---|---|
+| upserts | 28, 27, 26 | 28, 29, 28 |
+| updates by key | 21, 21, 21 | 32, 32, 35 |
+| deletes by key | 25, 26, 25 | 41, 38, 42 |
+| one string of 2,000 inserts, ms (a median of 40) | 39 | 32 |
+
+A batch ends with a snapshot, a look-up and a commit, which took 5.5 ms there for a single row. The query node's profile is flat, with allocation first at 12%.
