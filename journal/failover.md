@@ -21,6 +21,8 @@ Each change by itself, as the longest wait of a write or a snapshot over 30 simu
 | The leader is cut off. | 1,643 ms | under 1,150 |
 
 **Our first poll only asked whether the leader's process was voting.** A leader that restarted within a few milliseconds said yes, and the wait was 1,526 ms again. The poll now names the term.
+At first a follower also asked the others only between two polls. If they had not yet lost the leader, that cost a whole poll more, and one seed took 1,173 ms. The two now run side by side.
+And it waited for every answer. With two of five voters gone, that ran into Raft's own timers, and took up to 1,857 ms. It now waits only 20 ms beyond a majority.
 
 ## Slow disks
 

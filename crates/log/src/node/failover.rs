@@ -11,18 +11,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, pending};
+use futures::future::pending;
+use futures::stream::{FuturesUnordered, StreamExt};
+use openraft::raft::TransferLeaderRequest;
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result};
 use silt_host::rpc::{CallError, Lane, Request, Routes};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::raft::{LogId, Vote, VoterId};
 use super::runtime::seeded;
 use super::{LogNodeState, Voting, not_ready};
 use crate::messages::requests;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 requests! {
     PollLeader: "log.failover.poll" on Quick -> ();
@@ -60,18 +63,22 @@ impl LogNodeState {
             let followed = leaders.borrow_and_update().filter(|&(_, leader)| leader != voting.voter_id);
             let watching = async {
                 let Some((term, leader)) = followed else { return pending().await };
-                self.watch_leader(&voting, term, leader).await
+                tokio::select! {
+                    biased;
+                    outcome = self.keep_polling(&voting, term, leader) => outcome,
+                    () = voting.take_over_once_lost(term, leader) => Ok(()),
+                }
             };
             tokio::select! {
                 biased;
                 _ = leaders.changed() => {}
                 outcome = watching => outcome?,
             }
+            voting.lost_term.send_replace(None);
         }
     }
 
-    /// Returns a while after it has called an election.
-    async fn watch_leader(&self, voting: &Voting, term: u64, leader: VoterId) -> Result<()> {
+    async fn keep_polling(&self, voting: &Voting, term: u64, leader: VoterId) -> Result<()> {
         let (patience, interval) = (self.settings.election_timeout, self.settings.raft_heartbeat_interval);
         let (mut answered, mut is_long) = (Instant::now(), true);
         loop {
@@ -90,28 +97,42 @@ impl LogNodeState {
                 Err(CallError::Lost(_)) => was_silent && silence(answered) >= patience,
                 Err(CallError::NotSent(_) | CallError::Refused(_)) => true,
             };
-            *voting.lost_term.write() = is_lost.then_some(term);
-            if voting.is_next_in_line(term, leader).await {
-                tracing::info!(term, leader, "most log nodes have lost their leader, so this one calls an election");
-                let leaders_vote = Vote::new_committed(term, leader);
-                let request = openraft::raft::TransferLeaderRequest::new(leaders_vote, voting.voter_id, None);
-                let calling = seeded(&self.host.random, voting.raft.handle_transfer_leader(request));
-                // It fails if another election has begun, or if Raft has stopped, which the node is about to learn with its reason.
-                calling.await.ok();
-                sleep(interval).await;
-                return Ok(());
-            }
+            let lost_term = is_lost.then_some(term);
+            voting.lost_term.send_if_modified(|it| std::mem::replace(it, lost_term) != lost_term);
             if !is_long {
-                sleep((answered.elapsed() / 50).clamp(RETRY_PAUSE, patience.max(RETRY_PAUSE))).await;
+                pause_after(answered).await;
             }
         }
     }
 }
 
+/// The longer the trouble has lasted, the less often a node tries.
+async fn pause_after(began: Instant) {
+    sleep((began.elapsed() / 100).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+}
+
 impl Voting {
+    /// Returns a while after it has called an election.
+    async fn take_over_once_lost(&self, term: u64, leader: VoterId) {
+        let (mut lost_term, mut lost_at) = (self.lost_term.subscribe(), Instant::now());
+        while !self.is_next_in_line(term, leader).await {
+            if *lost_term.borrow_and_update() == Some(term) {
+                pause_after(lost_at).await;
+            } else {
+                lost_term.changed().await.ok();
+                lost_at = Instant::now();
+            }
+        }
+        tracing::info!(term, leader, "most log nodes have lost their leader, so this one calls an election");
+        let request = TransferLeaderRequest::new(Vote::new_committed(term, leader), self.voter_id, None);
+        // It fails if another election has begun, or if Raft has stopped, which the node is about to learn with its reason.
+        seeded(&self.host.random, self.raft.handle_transfer_leader(request)).await.ok();
+        sleep(self.settings.raft_heartbeat_interval).await;
+    }
+
     fn last_entry_if_lost(&self, term: u64) -> Option<LogId> {
         let (own_term, last) = self.peers.wal.standing();
-        (own_term == term && *self.lost_term.read() == Some(term)).then_some(last)
+        (own_term == term && *self.lost_term.borrow() == Some(term)).then_some(last)
     }
 
     async fn is_next_in_line(&self, term: u64, leader: VoterId) -> bool {
@@ -119,13 +140,26 @@ impl Voting {
         if !self.floor.is_reached() || self.last_entry_if_lost(term).is_none() {
             return false;
         }
-        let ask = |voter_id| async move {
+        let wait = 2 * self.settings.raft_heartbeat_interval;
+        let until_lost = |voter_id| async move {
             let address = self.identity_file.partner(voter_id)?.address;
-            let wait = 2 * self.settings.raft_heartbeat_interval;
-            Some((self.host.rpc.call(&address, &HasLostLeader(term), wait).await.ok()??, voter_id))
+            loop {
+                match self.host.rpc.call(&address, &HasLostLeader(term), wait).await.ok()? {
+                    Some(last) => return Some((last, voter_id)),
+                    None => sleep(SHORTEST_PAUSE).await,
+                }
+            }
         };
         let followers = (0..self.voters).filter(|&voter_id| voter_id != leader && voter_id != self.voter_id);
-        let others = Vec::from_iter(join_all(followers.map(ask)).await.into_iter().flatten());
+        let mut answers = FuturesUnordered::from_iter(followers.map(until_lost));
+        let (mut others, mut deadline) = (Vec::new(), Instant::now() + wait);
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+            others.extend(answer);
+            // Of five voters, one more may have been lost with the leader.
+            if others.len() >= self.voters / 2 {
+                deadline = deadline.min(Instant::now() + 2 * SHORTEST_PAUSE);
+            }
+        }
         let is_first = |last| others.iter().all(|&other| other < (last, self.voter_id));
         others.len() >= self.voters / 2 && self.last_entry_if_lost(term).is_some_and(is_first)
     }

@@ -113,7 +113,7 @@ struct Voting {
     /// This process leads only later terms.
     term_at_start: u64,
     /// The term whose leader this node has [lost](failover).
-    lost_term: RwLock<Option<u64>>,
+    lost_term: watch::Sender<Option<u64>>,
     leadership: RwLock<Option<Arc<Leadership>>>,
     /// When a client last said that it cannot reach the leader.
     heard_stranded: RwLock<Option<Instant>>,
@@ -278,7 +278,7 @@ impl LogNodeState {
             leader: watch::Sender::default(),
             heard_term: watch::Sender::default(),
             term_at_start: wal.standing().0,
-            lost_term: RwLock::default(),
+            lost_term: watch::Sender::default(),
             leadership: RwLock::default(),
             heard_stranded: RwLock::default(),
         };
