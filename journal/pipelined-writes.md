@@ -76,3 +76,5 @@ the state of the statement before it. A snapshot that aged just before the last 
 | one string of 2,000 inserts, ms (a median of 40) | 39 | 32 |
 
 A batch ends with a snapshot, a look-up and a commit, which took 5.5 ms there for a single row. The query node's profile is flat, with allocation first at 12%.
+
+After those runs, a delete whose condition is only its key stopped fetching the row. The key index gives its count, which saves a round trip to the delta, or a read of every column from a file.

@@ -138,6 +138,23 @@ impl<'a> Overlay<'a> {
         Ok(rows.pop().flatten())
     }
 
+    /// Whether one key has a row after all the steps. Unless they have changed that key, no stored row is read.
+    pub async fn has_row(&self, table: &Table, snapshot: &ReadSnapshot, key: Bytes) -> Result<bool> {
+        let (own, hash) = (self.own(self.writes.len(), table.id), KeyHash::of(&key));
+        if !self.has_stored(table.id, snapshot) || own.writes.iter().any(|write| write.has_hash(hash)) {
+            return Ok(Box::pin(self.row(table, snapshot, key)).await?.is_some());
+        }
+        match self.pipeline.keys.get(&(table.id, snapshot.lsn())).and_then(|known| known.get(&key)) {
+            Some(&is_present) => Ok(is_present),
+            None => Ok(self.resources.engine.reader().has_keys(snapshot, table.id, &[key]).await? == [true]),
+        }
+    }
+
+    /// Whether the snapshot has the table, and its rows there still count.
+    pub(crate) fn has_stored(&self, table: TableId, snapshot: &ReadSnapshot) -> bool {
+        self.keeps_stored(table) && snapshot.catalog().tables.contains_key(&table)
+    }
+
     /// The rows of these keys after the first `steps`, in the schema of `table`.
     async fn rows_after(
         &self,

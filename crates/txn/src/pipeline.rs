@@ -55,6 +55,8 @@ pub(crate) struct Pipeline {
     /// Those of the present statement.
     pub upcoming: Option<Upcoming>,
     pub rows: HashMap<(TableId, SchemaVersion, Lsn), HashMap<Bytes, Option<Bytes>>>,
+    /// Whether each of these keys has a stored row, for statements that need no more than that.
+    pub keys: HashMap<(TableId, Lsn), HashMap<Bytes, bool>>,
     pub memory: Option<Reservation>,
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use silt_core::catalog::Table;
 use silt_core::{ErrorKind, Result};
+use silt_host::Reservation;
 
 use crate::overlay::RowsByKey;
 use crate::workspace::Workspace;
@@ -25,11 +26,32 @@ pub async fn read_ahead(workspace: &mut Workspace, table: &Table, keys: &[Bytes]
     let memory = pipeline.memory.get_or_insert(memory);
     let rows = pipeline.rows.entry((table.id, table.schema.version, snapshot.lsn())).or_default();
     for (key, entry) in keys.iter().zip(piece.into_iter().flatten()) {
-        let bytes = ENTRY_BYTES + key.len() + entry.row.as_ref().map_or(0, Bytes::len);
-        if memory.bytes() > MAX_READ_AHEAD_BYTES || !memory.try_grow(bytes as u64) {
+        if !try_keep(memory, key.len() + entry.row.as_ref().map_or(0, Bytes::len)) {
             break;
         }
         rows.insert(key.clone(), entry.row);
     }
     Ok(())
+}
+
+/// The same for statements that only ask [whether](crate::overlay::Overlay::has_row) their keys have rows.
+pub async fn find_ahead(workspace: &mut Workspace, table: &Table, keys: &[Bytes]) -> Result<()> {
+    let snapshot = workspace.snapshot().await?;
+    if !workspace.overlay().has_stored(table.id, &snapshot) {
+        return Ok(());
+    }
+    let found = match workspace.resources().engine.reader().has_keys(&snapshot, table.id, keys).await {
+        Err(error) if error.kind == ErrorKind::Corrupt => return Ok(()),
+        found => found?,
+    };
+    let memory = workspace.resources().budgets.working_memory();
+    let pipeline = workspace.resume_pipeline();
+    let memory = pipeline.memory.get_or_insert(memory);
+    let fitting = keys.iter().cloned().zip(found).take_while(|(key, _)| try_keep(memory, key.len()));
+    pipeline.keys.entry((table.id, snapshot.lsn())).or_default().extend(fitting);
+    Ok(())
+}
+
+fn try_keep(memory: &Reservation, bytes: usize) -> bool {
+    memory.bytes() <= MAX_READ_AHEAD_BYTES && memory.try_grow((ENTRY_BYTES + bytes) as u64)
 }

@@ -56,6 +56,14 @@ impl TableReader {
         Ok(rows)
     }
 
+    /// Whether each key has a row. It reads no row, and so never waits for the store.
+    pub async fn has_keys(&self, snapshot: &ReadSnapshot, table: TableId, keys: &[Bytes]) -> Result<Vec<bool>> {
+        let (table, catalog) = (snapshot.table(table)?, snapshot.catalog_for_delta());
+        let located = Box::pin(self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn()));
+        let locations = waiting_for(|| format!("the key index of table {}", table.name), located).await?;
+        Ok(locations.iter().map(Option::is_some).collect())
+    }
+
     /// For a table with a `version_column`: the version of each key that is deleted, at the snapshot or a little later.
     pub async fn deleted_versions(
         &self,

@@ -59,6 +59,28 @@ async fn a_batch_by_key_shares_its_look_ups_and_has_the_counts_of_single_stateme
 }
 
 #[tokio::test]
+async fn a_delete_by_its_key_alone_fetches_no_row() {
+    let cluster = Cluster::start().await;
+    let mut wire = Wire::connect(cluster.port).await;
+    let fetches = async || {
+        let calls = "silt_rpc_calls_total{method=\"delta.fetch\"}";
+        cluster.metric("delta-1", calls).await + cluster.metric("delta-2", calls).await
+    };
+    wire.ask("ALTER SYSTEM SET folding = off").await;
+    wire.ask(
+        "CREATE TABLE t (id INT PRIMARY KEY, s TEXT); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd')",
+    )
+    .await;
+    let delete = |id| run("DELETE FROM t WHERE id = $1", &[id]);
+    let replies = wire.talk(&[delete("1"), delete("9"), delete("2"), sync()]).await;
+    assert_eq!(replies, "1 2 C(DELETE 1) 1 2 C(DELETE 0) 1 2 C(DELETE 1) Z(I)");
+    assert_eq!(wire.ask("DELETE FROM t WHERE id = 3").await, "C(DELETE 1) Z(I)");
+    assert_eq!(fetches().await, 0.0);
+    assert_eq!(rows(&cluster.client(0).await, "TABLE t").await, ["4|d"]);
+    assert!(fetches().await > 0.0);
+}
+
+#[tokio::test]
 async fn a_change_by_key_means_what_it_does_as_a_query() {
     let cluster = Cluster::start().await;
     let mut wire = Wire::connect(cluster.port).await;

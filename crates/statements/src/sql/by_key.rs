@@ -14,7 +14,7 @@ use hashbrown::HashSet;
 use silt_core::access::Privileges;
 use silt_core::{ColumnType, Datum, Result, Value, key, row};
 use silt_txn::checks;
-use silt_txn::read_ahead::read_ahead;
+use silt_txn::read_ahead::{find_ahead, read_ahead};
 use silt_txn::table_write::{ConflictRepair, ReadBasis, TableWrite};
 use silt_txn::values::assign::is_integer;
 use silt_txn::values::literal::Bindings;
@@ -75,10 +75,15 @@ async fn change_each(
     }
     let snapshot = workspace.snapshot().await?;
     workspace.note_read(table, &snapshot)?;
+    // The equalities cover the key, so with as many as it has columns they ask nothing else of the row.
+    let needs_rows = request.assignments.is_some() || equalities.0.len() > table.schema.key.len();
     if !workspace.upcoming().is_empty() {
         let runs = [&first.parameters].into_iter().chain(workspace.upcoming());
         let keys = Vec::from_iter(runs.filter_map(|it| Some(equalities.values(request, &first.with(it.clone()))?.0)));
-        Box::pin(read_ahead(workspace, table, &keys)).await?;
+        match needs_rows {
+            true => Box::pin(read_ahead(workspace, table, &keys)).await?,
+            false => Box::pin(find_ahead(workspace, table, &keys)).await?,
+        }
     }
     // Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
     let _durable_pin = workspace.is_lone().then(|| workspace.resources().engine.reader().pin_durably(snapshot.clone()));
@@ -93,8 +98,15 @@ async fn change_each(
             new_keys.clear();
             counts.append(&mut new_counts);
         }
-        let old_row = workspace.overlay().row(table, &snapshot, run.key.clone()).await?;
-        let count = old_row.map_or(Ok(Some(0)), |old| run.write(&old, &equalities, request, bindings, &mut writer))?;
+        let count = if needs_rows {
+            let old_row = workspace.overlay().row(table, &snapshot, run.key.clone()).await?;
+            old_row.map_or(Ok(Some(0)), |old| run.write(&old, &equalities, request, bindings, &mut writer))?
+        } else if workspace.overlay().has_row(table, &snapshot, run.key.clone()).await? {
+            run.delete_key(&equalities, &mut writer)?;
+            Some(1)
+        } else {
+            Some(0)
+        };
         let Some(count) = count else { break };
         new_keys.insert(run.key);
         new_counts.push(count);
@@ -112,6 +124,11 @@ async fn push(workspace: &mut Workspace, writer: &mut RowWriter) -> Result<()> {
 }
 
 impl KeyedRun {
+    fn delete_key(&self, equalities: &Equalities<'_>, writer: &mut RowWriter) -> Result<()> {
+        equalities.0.iter().zip(&self.required).for_each(|(&(column, _), value)| writer.set(column, value.as_datum()));
+        writer.delete()
+    }
+
     /// Returns its count, or `None` if it must take the general way.
     fn write(
         &self,
