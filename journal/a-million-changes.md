@@ -20,8 +20,21 @@ These are one run each of the stream alone, with two million orders, on six core
 | LZ4 | 127 | 84 | 1.5, 1.9, 2.0 | 5.5 |
 | by column, in three runs with other switches | 84 to 86 | 56 to 57 | 1.2 to 1.4, 2.0 to 2.2, 2.1 to 2.2 | 5.4 to 5.6 |
 
-By the profile, the columns cost the query and delta nodes about 0.4 cores, and the log nodes get most of that back. Longer matches, a smaller hash table and a faster search
+By the profile, the columns cost the query and delta nodes about 0.4 cores, and there the log nodes got most of that back. [On a quiet machine](one-wait-for-a-commit.md#on-a-quiet-machine) the total rose. Longer matches, a smaller hash table and a faster search
 saved a tenth of the compressor's time for 4% more bytes, and were not kept. Nearly no search at all gave 110 bytes.
+
+## At full rate
+
+These are one run each of release builds on a quiet machine, where all nodes and the store share one disk. "After" also has [the other changes to commits](one-wait-for-a-commit.md). Waits are p50 / p99 in ms.
+
+| changes a second | before | after |
+|---|---|---|
+| 1,000,000 with analysts; 40 million orders, 5 + 40 s | dashboards 303 / 3,854; acknowledgments 3,419 / 6,607; 72 GB written | 107 / 341; 16 / 1,461; 55 GB. It held for 35 s, and then stalled. |
+| 2,000,000 alone; 20 million orders, 5 + 20 s | held for 5 s, and then took about 840,000 | held for 5 s, and then took about 1,220,000 |
+| 1,000,000 alone, with random keys | 36 / 5,038, with one stall | 46 / 4,278, with one stall |
+
+**None of these rates is held.** The nodes took at most 15 of their 24 cores. The likely limit is the disk, which takes 1 GB/s in bursts and then about 450 MB/s: at two million, the three logs alone would write 440.
+That is why the columns stay, although they cost CPU. Separate disks have not been tried.
 
 ## Slow updates
 

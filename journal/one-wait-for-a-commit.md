@@ -29,6 +29,19 @@ The delay was paid three times. These are means in one run at full size, with da
 | A premise for each table's name and schema | It would add 8.5 names to a transaction, for three nodes to decode and look up. |
 | The leader's intake checks for DDL | It needs no stored field, but the leader decides no other outcome, and a deposed one would need an argument of its own. |
 
+## On a quiet machine
+
+These are release builds in three alternating rounds, with the stream alone, three million orders and 5 + 10 s. Each build had its own driver, so about a millisecond of the gain is the timer's.
+"After" also has [bodies by column](a-million-changes.md#bytes). Other tenants of the host disturbed its second run.
+
+| | p50 / p99, ms | cores: delta | log | query |
+|---|---|---|---|---|
+| before | 15 / 30, 17 / 30, 17 / 30 | 1.9, 2.2, 1.8 | 1.4, 1.6, 1.6 | 2.0, 2.2, 2.3 |
+| after | 10 / 20, 19 / 40, 9 / 23 | 2.5, 3.2, 2.3 | 1.8, 2.0, 1.8 | 2.3, 2.9, 2.2 |
+
+**The aims of 5 ms and three cores are both missed, and the stream now takes about 0.8 cores more.** We had expected a median of about 6 ms, and that the log nodes would save what the columns cost.
+They do not, probably because they now have over twice as many rounds. With four query nodes the two delays should come to about 3.5 ms. The rest has not been traced on a quiet machine.
+
 ## Each change alone
 
 These are one run each of the stream alone, with two million orders, on six cores of a machine whose load was over 40. Threads waited for a core twice as long as they ran, so the waits say little.
