@@ -1,11 +1,13 @@
 //! The queries whose whole result is at most one row that needs no operators: constants, and a row by its key.
 
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::future::ready;
 use futures::{TryFutureExt, stream};
+use silt_core::Result;
 use silt_scan::leaf::OneRow;
 use silt_sql::error::to_datafusion;
 
@@ -13,10 +15,16 @@ use silt_sql::error::to_datafusion;
 pub fn rows_of(plan: &LogicalPlan) -> Option<SendableRecordBatchStream> {
     let schema = plan.schema().inner().clone();
     if let Some(row) = constant_row(plan) {
-        return Some(Box::pin(RecordBatchStreamAdapter::new(schema, stream::once(ready(Ok(row))))));
+        return Some(stream_of(schema, ready(Ok(row))));
     }
-    let row = OneRow::read(plan)?.fetch().map_err(to_datafusion);
-    Some(Box::pin(RecordBatchStreamAdapter::new(schema, stream::once(row))))
+    Some(stream_of(schema, OneRow::read(plan)?.fetch()))
+}
+
+pub fn stream_of(
+    schema: SchemaRef,
+    row: impl Future<Output = Result<RecordBatch>> + Send + 'static,
+) -> SendableRecordBatchStream {
+    Box::pin(RecordBatchStreamAdapter::new(schema, stream::once(row.map_err(to_datafusion))))
 }
 
 /// The plan's one row, if it only lists constants.

@@ -176,14 +176,18 @@ impl Engine {
     pub fn run(&self, mut query: Query) -> BoxFuture<'_, Result<RowStream>> {
         Box::pin(async move {
             let _permit = self.admit_query(&query).await?;
-            if let Some(rows) = self.run_in_place(&mut query).await? {
+            let (plan, shape) = self.glance_at_cache(&query);
+            if let Some(plan) = plan.filter(|plan| plan.has_taken_shortcut())
+                && let Some(rows) = self.run_in_place(plan, shape.as_ref(), &mut query).await?
+            {
                 return Ok(rows);
             }
-            Box::pin(self.spawn(query)).await
+            Box::pin(self.spawn(query, shape)).await
         })
     }
 
-    async fn spawn(&self, mut query: Query) -> Result<RowStream> {
+    /// `shape` is the query's, if that has already been found.
+    async fn spawn(&self, mut query: Query, shape: Option<QueryShape>) -> Result<RowStream> {
         let (engine, role) = (self.clone(), query.settings.role);
         RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
             let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
@@ -192,7 +196,7 @@ impl Engine {
             let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
             let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
                 Some(bound) => Some(bound),
-                None => engine.generic_plan(&mut query, &session, &rights).await?,
+                None => engine.generic_plan(&mut query, shape, &session, &rights).await?,
             };
             if let Some(bound) = cached {
                 let execution = Execution::new(engine.clone(), session);
@@ -317,11 +321,12 @@ impl Engine {
     async fn generic_plan(
         &self,
         query: &mut Query,
+        shape: Option<QueryShape>,
         session: &QuerySession,
         rights: &Rights,
     ) -> Result<Option<BoundPlan>> {
         let cache = &self.0.plan_cache;
-        let shape = cacheable_sql(query).and_then(|sql| QueryShape::of(sql, &query.parameters, &query.settings));
+        let shape = shape.or_else(|| cache.shape_of(cacheable_sql(query)?, &query.parameters, &query.settings));
         let Some(shape) = shape else { return Ok(None) };
         let settings = &query.settings;
         let Some(found) = cache.find(&shape, settings.plan_cache_mode) else { return Ok(None) };

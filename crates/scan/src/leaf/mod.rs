@@ -36,7 +36,7 @@ pub use self::condition::value_of;
 pub use self::estimate::{ARRAY_GROUPS, Estimate};
 pub use self::exec::{ScanExec, arrow_schema_of};
 pub use self::key_filter::KeyFilter;
-pub use self::one_row::OneRow;
+pub use self::one_row::{OneRow, OneRowPlan};
 pub use self::parallelism::Parallelism;
 pub use self::spec::{PartSlice, SMALL_TABLE_ROWS, ScanSpec, SliceRows};
 pub use self::table::SiltTable;

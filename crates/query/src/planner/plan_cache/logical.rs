@@ -20,7 +20,7 @@ use silt_exec::materialized::Materialized;
 use silt_exec::settings::QuerySettings;
 use silt_exec::shortcut::constant_row;
 use silt_matching::SubtotalsTable;
-use silt_scan::leaf::SiltTable;
+use silt_scan::leaf::{OneRow, OneRowPlan, SiltTable};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::TimeZone;
@@ -51,6 +51,7 @@ pub(crate) struct GenericPlan {
     pub derived: DerivedPlans<Self>,
     needs_snapshot: bool,
     has_taken_shortcut: AtomicBool,
+    one_row: Option<Arc<OneRowPlan>>,
 }
 
 /// A generic plan, with one query's values and tables.
@@ -106,6 +107,7 @@ impl GenericPlan {
         let schemas = schemas.map(|table| (table.id, table.schema.clone())).collect();
         let named = relations.named();
         Some(Self {
+            one_row: OneRowPlan::read(&plan, |scan| catalog?.tables.get(&table_of_scan(scan)?).cloned()),
             plan,
             columns,
             reads: named.reads,
@@ -140,6 +142,7 @@ impl GenericPlan {
                 schemas,
                 layouts,
                 needs_snapshot: true,
+                one_row: None,
                 has_taken_shortcut: AtomicBool::new(false),
                 derived: DerivedPlans::new(),
             })
@@ -184,6 +187,19 @@ impl GenericPlan {
     ) -> Option<BoundPlan> {
         let values = shape.values(&self.types, zone)?;
         self.bind_values(values, reader, snapshot)
+    }
+
+    /// The look-up that [`Self::bind`] would come to, if the plan is for one row by its key. A plan of a text has no shape.
+    pub fn one_row(
+        &self,
+        shape: Option<&QueryShape>,
+        zone: &TimeZone,
+        reader: &TableReader,
+        snapshot: &ReadSnapshot,
+    ) -> Option<OneRow> {
+        let plan = self.one_row.as_ref()?;
+        let values = shape.map_or(Some(Vec::new()), |shape| shape.values(&self.types, zone))?;
+        plan.bind(|expr| values.get(placeholder(expr)?), reader, snapshot)
     }
 
     /// As [`Self::bind`], with a value for each placeholder.

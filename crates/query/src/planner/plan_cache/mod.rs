@@ -22,28 +22,29 @@ mod physical;
 mod shape;
 mod stand_ins;
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::UnitWeighter;
-use silt_exec::settings::PlanCacheMode;
+use silt_exec::settings::{PlanCacheMode, QuerySettings};
+use silt_sql::types::Parameter;
 use tokio::time::Instant;
 
 pub(crate) use self::derived::DerivedKind;
 pub(crate) use self::logical::{BoundPlan, GenericPlan, table_of_scan, with_values};
-use self::shape::ShapeKey;
+use self::shape::{FixedHasher, ShapeKey, ShapeTemplate};
 pub(crate) use self::shape::{QueryShape, QueryText};
 
 const MOST_PLANS: usize = 512;
 const MOST_PLANS_OF_TEXTS: usize = 256;
+const MOST_TEMPLATES: usize = 128;
+/// A token takes tens of times the bytes of its text.
+const MOST_TEMPLATE_TEXT_BYTES: usize = 1 << 10;
 const MOST_SHAPES_SEEN: usize = 4096;
 /// A shape that could not have a generic plan is tried again after this long, because its tables may have changed.
 const UNFIT_FOR: Duration = Duration::from_secs(60);
 
-/// Which plans are evicted decides which task runs a query, and a simulation must replay that. The caches are too small for
-/// colliding keys to cost much.
-type FixedHasher = BuildHasherDefault<DefaultHasher>;
 type RepeatableCache<K, V> = quick_cache::sync::Cache<K, V, UnitWeighter, FixedHasher>;
 
 fn cache_of<K: Eq + Hash, V: Clone>(entries: usize) -> RepeatableCache<K, V> {
@@ -55,6 +56,8 @@ pub(crate) struct PlanCache {
     plans: RepeatableCache<Arc<ShapeKey>, CachedPlan>,
     plans_of_texts: RepeatableCache<QueryText, Arc<GenericPlan>>,
     seen: RepeatableCache<u64, ()>,
+    /// Those of the texts that have parameters, which are likely to come again.
+    templates: RepeatableCache<String, Arc<ShapeTemplate>>,
 }
 
 #[derive(Clone)]
@@ -75,7 +78,20 @@ impl PlanCache {
             plans: cache_of(MOST_PLANS),
             plans_of_texts: cache_of(MOST_PLANS_OF_TEXTS),
             seen: cache_of(MOST_SHAPES_SEEN),
+            templates: cache_of(MOST_TEMPLATES),
         }
+    }
+
+    pub fn shape_of(&self, sql: &str, parameters: &[Parameter], settings: &QuerySettings) -> Option<QueryShape> {
+        if parameters.is_empty() || sql.len() > MOST_TEMPLATE_TEXT_BYTES {
+            return ShapeTemplate::of(sql)?.with(parameters, settings);
+        }
+        if let Some(template) = self.templates.get(sql) {
+            return template.with(parameters, settings);
+        }
+        let template = Arc::new(ShapeTemplate::of(sql)?);
+        self.templates.insert(sql.to_owned(), template.clone());
+        template.with(parameters, settings)
     }
 
     /// Returns `None` if the query should be planned in the ordinary way: its shape is new, or cannot have a generic plan.

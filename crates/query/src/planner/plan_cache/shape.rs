@@ -2,7 +2,8 @@
 //!
 //! This only guesses, from the tokens on either side. Whether they are such literals is decided on the plan.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, StringArray};
@@ -22,6 +23,10 @@ use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
 
 const MOST_TEXT_BYTES: usize = 8 << 10;
+
+/// Which plans are evicted decides which task runs a query, and a simulation must replay that. The caches are too small for
+/// colliding keys to cost much.
+pub(super) type FixedHasher = BuildHasherDefault<DefaultHasher>;
 
 /// All that the plan of a query with no parameters depends on, but for the catalog.
 #[derive(PartialEq, Eq, Hash)]
@@ -50,7 +55,7 @@ pub(crate) struct QueryShape {
 /// Everything that a generic plan depends on, except the catalog.
 #[derive(PartialEq, Eq, Hash)]
 pub(super) struct ShapeKey {
-    tokens: Vec<Token>,
+    tokens: Arc<HashedTokens>,
     pub(super) spellings: Vec<ValueSpelling>,
     zone: String,
     /// A plan is checked against the present meaning of its names in any case. This only keeps sessions whose names mean
@@ -66,17 +71,40 @@ pub(super) enum ValueSpelling {
     Typed(ColumnType),
 }
 
-impl QueryShape {
-    pub fn of(sql: &str, parameters: &[Parameter], settings: &QuerySettings) -> Option<Self> {
-        let zone = &settings.time_zone;
+/// Tokens that are hashed only once. Two references to the same ones are equal without being compared.
+#[derive(PartialEq, Eq)]
+struct HashedTokens {
+    hash: u64,
+    tokens: Vec<Token>,
+}
+
+impl Hash for HashedTokens {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.hash.hash(state);
+    }
+}
+
+/// What a shape takes from the query's text. A prepared statement has the same each time.
+pub(super) struct ShapeTemplate {
+    tokens: Arc<HashedTokens>,
+    operands: Vec<Operand>,
+}
+
+/// Where the value of one of a shape's placeholders comes from.
+enum Operand {
+    Literal(ValueSpelling, String),
+    Parameter(usize),
+}
+
+impl ShapeTemplate {
+    pub fn of(sql: &str) -> Option<Self> {
         let all = tokens(Some(sql).filter(|sql| sql.len() <= MOST_TEXT_BYTES)?).ok()?;
-        let (mut tokens, mut spellings, mut literals) = (Vec::with_capacity(all.len()), Vec::new(), Vec::new());
+        let (mut tokens, mut operands) = (Vec::with_capacity(all.len()), Vec::new());
         // What the last two tokens other than white space were, the latest first.
         let mut before = [Cue::Other; 2];
         // The index in `tokens` of the latest of them.
         let mut last_place = 0;
         let (mut is_in_where, mut is_in_list) = (false, false);
-        let mut open_parameters = HashSet::new();
         for TokenWithSpan { token, .. } in all {
             let cue = match &token {
                 // Comments often differ from one query to the next.
@@ -113,28 +141,19 @@ impl QueryShape {
                 _ => Cue::Other,
             };
             let leads_to_operand = |cue| is_in_where && matches!(cue, Cue::Comparison | Cue::Between | Cue::Item);
-            let (spelling, text, lead) = match (token, before) {
+            let (operand, lead) = match (token, before) {
                 (Token::Number(text, false), [lead, _]) if leads_to_operand(lead) => {
-                    (ValueSpelling::Number, text, lead)
+                    (Operand::Literal(ValueSpelling::Number, text), lead)
                 }
                 (Token::SingleQuotedString(text), [lead, _]) if leads_to_operand(lead) => {
-                    (ValueSpelling::Quoted, text, lead)
+                    (Operand::Literal(ValueSpelling::Quoted, text), lead)
                 }
                 (Token::SingleQuotedString(text), [Cue::Type(ty), lead]) if leads_to_operand(lead) => {
                     tokens.truncate(last_place);
-                    (ValueSpelling::Typed(ty), text, lead)
+                    (Operand::Literal(ValueSpelling::Typed(ty), text), lead)
                 }
                 (Token::Placeholder(name), [lead, _]) => {
-                    let parameter = parameters.get(index_in(&name)?).filter(|_| leads_to_operand(lead))?;
-                    // Each place would read it in its own way, though it must have one type.
-                    if (may_be_open_time(parameter) || parameter.has_open_spaces()) && !open_parameters.insert(name) {
-                        return None;
-                    }
-                    if parameter.has_significant_spaces() || parameter.is_regclass {
-                        return None;
-                    }
-                    let text = parameter.text(zone).ok()??.into_owned();
-                    (ValueSpelling::of_parameter(parameter.ty, &text)?, text, lead)
+                    (Operand::Parameter(index_in(&name).filter(|_| leads_to_operand(lead))?), lead)
                 }
                 (token, _) => {
                     before = [cue, before[0]];
@@ -146,17 +165,42 @@ impl QueryShape {
             };
             before = [Cue::Literal, lead];
             is_in_list = lead == Cue::Item;
-            spellings.push(spelling);
-            literals.push(text);
-            tokens.push(Token::Placeholder(format!("${}", literals.len())));
+            operands.push(operand);
+            tokens.push(Token::Placeholder(format!("${}", operands.len())));
         }
-        let search_path = Arc::clone(&settings.search_path.listed);
-        Some(Self { key: Arc::new(ShapeKey { tokens, spellings, zone: zone.spelled(), search_path }), literals })
+        let hash = FixedHasher::new().hash_one(&tokens);
+        Some(Self { tokens: Arc::new(HashedTokens { hash, tokens }), operands })
     }
 
+    pub fn with(&self, parameters: &[Parameter], settings: &QuerySettings) -> Option<QueryShape> {
+        let zone = &settings.time_zone;
+        let mut open_parameters = BTreeSet::new();
+        let spell = |operand: &Operand| match *operand {
+            Operand::Literal(spelling, ref text) => Some((spelling, text.clone())),
+            Operand::Parameter(index) => {
+                let parameter = parameters.get(index)?;
+                // Each place would read it in its own way, though it must have one type.
+                if (may_be_open_time(parameter) || parameter.has_open_spaces()) && !open_parameters.insert(index) {
+                    return None;
+                }
+                if parameter.has_significant_spaces() || parameter.is_regclass {
+                    return None;
+                }
+                let text = parameter.text(zone).ok()??.into_owned();
+                Some((ValueSpelling::of_parameter(parameter.ty, &text)?, text))
+            }
+        };
+        let (spellings, literals) = self.operands.iter().map(spell).collect::<Option<_>>()?;
+        let search_path = Arc::clone(&settings.search_path.listed);
+        let key = ShapeKey { tokens: self.tokens.clone(), spellings, zone: zone.spelled(), search_path };
+        Some(QueryShape { key: Arc::new(key), literals })
+    }
+}
+
+impl QueryShape {
     /// Parses the shape, with its placeholders. Returns `None` unless it is a plain query.
     pub fn query(&self) -> Option<Box<ast::Query>> {
-        let statement = parse_tokens(self.key.tokens.iter().cloned().map(TokenWithSpan::wrap).collect());
+        let statement = parse_tokens(self.key.tokens.tokens.iter().cloned().map(TokenWithSpan::wrap).collect());
         let (query, wanted) = statement.and_then(query_of).ok()?;
         (wanted == WantedResult::Rows).then_some(query)
     }
@@ -171,6 +215,8 @@ impl QueryShape {
                 None
             }
             _ if ty.is_integer() && !text.bytes().all(|digit| digit.is_ascii_digit()) => None,
+            DataType::Int32 => Some(ScalarValue::Int32(Some(text.parse().ok()?))),
+            DataType::Int64 => Some(ScalarValue::Int64(Some(text.parse().ok()?))),
             _ => {
                 let text: ArrayRef = Arc::new(StringArray::from_iter_values([text]));
                 ScalarValue::try_from_array(&convert::cast(&text, ty, zone).ok()?, 0).ok()
@@ -226,8 +272,8 @@ mod tests {
     use super::*;
 
     fn shown(sql: &str) -> String {
-        let shape = QueryShape::of(sql, &[], &QuerySettings::default()).unwrap();
-        format!("{} with {}", shape.key.tokens.iter().join(""), shape.literals.join(" "))
+        let shape = ShapeTemplate::of(sql).unwrap().with(&[], &QuerySettings::default()).unwrap();
+        format!("{} with {}", shape.key.tokens.tokens.iter().join(""), shape.literals.join(" "))
     }
 
     #[test]
@@ -240,6 +286,8 @@ mod tests {
             shown("SELECT /* 1 */ f(2, 3) FROM t WHERE a BETWEEN 4 AND 5 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8"),
             "SELECT   f(2, 3) FROM t WHERE a BETWEEN $1 AND $2 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8 with 4 5"
         );
-        assert!(QueryShape::of("SELECT a FROM t WHERE b = $1", &[], &QuerySettings::default()).is_none());
+        assert!(
+            ShapeTemplate::of("SELECT a FROM t WHERE b = $1").unwrap().with(&[], &QuerySettings::default()).is_none()
+        );
     }
 }
