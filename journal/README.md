@@ -89,6 +89,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [The morning rush: 8 to 200 query nodes and back](morning-rush.md), in two rounds, and [why its changes were noticed](unnoticed-changes.md)
 - [Look-ups by key, idle nodes and the autoscaler](look-ups.md), and [copies of files on the query nodes' disks](copies-of-files.md)
 - [Adding up a block by its own codes](block-totals.md), and [the fixed costs of a query](fixed-costs.md)
+- [Where a tile waits](where-a-tile-waits.md), and why tails are pulled ahead and not pushed
 - [Loose ends](loose-ends.md): things that were seen once, run again
 - [The cost of a build, and of the loop from an edit to a test](build-time.md)
 - [The baseline](baseline.md), [checking every answer](checking-every-answer.md), and [the peers](peers.md)

@@ -50,3 +50,15 @@ processor's cache. The searches now compare with each hour's start, and take the
 
 `latest` now reads the newest chunks first, so that its threshold rules out the older ones. It went from 5.0 ms to 3.8, together with the fixed costs.
 `one_player` seldom can stop early: most players have fewer orders in a week than its limit, so every row must be tested.
+
+## AVX-512 gained nothing
+
+Packing the wanted codes was 9% of the scanning threads' time, and with AVX-512 one instruction packs sixteen. That was tried, with the other loops compiled for AVX-512 too, and dropped.
+These are milliseconds of CPU for 8 million rows, from three alternating runs on a busy machine.
+
+| | AVX2 | AVX-512 |
+|---|---|---|
+| A sum of a sixth of the rows | 5.9, 6.1, 6.4 | 6.2, 6.4, 5.9 |
+| Five sixths in 200 groups | 19.3, 19.2, 19.2 | 18.0, 20.0, 18.7 |
+| Two filters and seven groups | 15.0, 15.2, 14.5 | 15.6, 15.1, 12.6 |
+| A count of one rare value | 3.2, 2.8, 3.2 | 3.4, 2.8, 3.0 |

@@ -22,14 +22,29 @@ allocation, copying futures, and the kernel's sockets and switches.
 
 A batch of keys waits only until the tasks that are ready have run. Waiting for the call before it would make larger batches, but would add a round trip to some look-ups.
 
+## A second round for look-ups
+
+A prepared look-up was still split into tokens and hashed twice, and bound to a copy of its plan, only to read a key and some columns off that. Now the tokens are
+kept by their text, and a plan for one row is reduced once to what it needs. These are the sums over all nodes, from three alternating runs on each of two occasions, at a load average near 95.
+
+| µs of CPU for a look-up | first occasion | second |
+|---|---|---|
+| Before | 235, 232, 265 | 228, 167, 232 |
+| No tokens, plan or session | 169, 188, 190 | 153, 171, 198 |
+| Also mimalloc's plain path, where no alignment is needed | | 145, 174, 217 |
+
+That is about a fifth less. The older binary took 152 on a quieter machine, so a core may now do 8,000 a second there, but that was not measured.
+
+The last row was dropped. Allocation stayed at 13% of the query node's profile, because the time goes in cache misses on the free lists. The kernel takes 29%.
+
 ## What was not done
 
 **An hour's tile still costs about 5 ms of CPU** on four nodes. By its call graph, decoding the plan on the workers is 9%, calls are
 about 15%, parking and waking threads 15%, and filtering and adding up the rows 10%. No one change would halve it.
 
-**A tile still makes its trips to the delta one after another.** Under 80,000 changes a second it made 1.6 calls to list parts and 6.4 to fetch, of
+**A tile still made its trips to the delta one after another.** Under 80,000 changes a second it made 1.6 calls to list parts and 6.4 to fetch, of
 which four are in a row. Inside the delta node a listing took 1.2 ms on average, mostly in waiting for the snapshot to be applied, and a fetch 0.6 ms. Pushing
-changes to their holders would save at most about 3 ms of those, since a holder would have to wait for the snapshot too.
+changes to their holders would save at most about 3 ms of those, since a holder would have to wait for the snapshot too. [Later work](where-a-tile-waits.md) cut those trips.
 
 **Small assignments still share threads with large ones.** The pool for small queries has the priority of the write path, and limits each role's
 turns, which tasks from other nodes would bypass. A dashboard waits for its largest tile in any case.

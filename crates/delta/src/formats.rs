@@ -22,6 +22,8 @@ fn delta_messages() {
         .request::<Ask<HasApplied>>()
         .request::<Ask<Describe>>()
         .request::<Ask<Want>>()
+        .request::<Ask<GetTail>>()
+        .request::<Ask<GetGrowth>>()
         .request::<Ask<Locate>>()
         .request::<Ask<DeletedVersions>>()
         .request::<Ask<GetJobInput>>()

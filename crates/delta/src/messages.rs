@@ -80,6 +80,17 @@ pub enum Want {
     PageDirectory { file: FileId, block: u32 },
 }
 
+impl Want {
+    /// How many values it asks for.
+    pub fn values(&self) -> u64 {
+        match self {
+            Self::Rows { columns, rows, .. } => columns.len() as u64 * rows.len() as u64,
+            Self::Tombstones { dead, .. } => dead.len() as u64,
+            Self::PageDirectory { .. } => 1,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fetched {
     /// An encoded `Vector` for each column, in the type that the chunk was written with.
@@ -89,6 +100,17 @@ pub enum Fetched {
     Gone,
     /// An encoded `PageDirectory`, or `None` if the file is too old to have any.
     PageDirectory(Option<Bytes>),
+}
+
+impl Fetched {
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Rows(vectors) => vectors.iter().map(Bytes::len).sum(),
+            Self::Tombstones(positions) => size_of_val(&positions[..]),
+            Self::Gone => 0,
+            Self::PageDirectory(directory) => directory.as_ref().map_or(0, Bytes::len),
+        }
+    }
 }
 
 /// When a row was born or died, and which of the two.
@@ -207,6 +229,14 @@ pub(crate) struct Describe {
     pub bounded: Vec<ColumnId>,
 }
 
+/// A [`Want`] that is expected to be small. It is not answered, and must be fetched in the usual way, if it proves large.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetTail(pub Want);
+
+/// As much of a [`Want`] as the tablet has so far. It is not answered if that is nothing, or much.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetGrowth(pub Want);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Locate {
     pub keys: Vec<Bytes>,
@@ -243,6 +273,8 @@ question!(GetChanges, "delta.changes", Bulk, Option<TabletChanges>);
 question!(HasApplied, "delta.reached", Quick, ());
 question!(Describe, "delta.describe", Quick, TabletView);
 question!(Want, "delta.fetch", Bulk, Fetched);
+question!(GetTail, "delta.tails", Query, Option<Fetched>);
+question!(GetGrowth, "delta.growth", Query, Option<Fetched>);
 question!(Locate, "delta.locate", Quick, Vec<Option<Location>>);
 question!(DeletedVersions, "delta.deleted_versions", Quick, Vec<Option<i64>>);
 question!(GetJobInput, "delta.job_input", Quick, (TabletView, Range<u64>));

@@ -89,6 +89,9 @@ pub enum Lane {
     Bulk,
     /// The log's entries. They are large too, but also frequent, and may follow one another.
     Entries,
+    /// What a warm query exchanges: its tasks with their first pages, and the delta's newest rows. These are frequent, and
+    /// seldom more than a megabyte.
+    Query,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

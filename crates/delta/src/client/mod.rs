@@ -20,13 +20,15 @@ use silt_host::Host;
 pub use self::changes::{TableChanges, TabletOrigin};
 use self::replicas::Replicas;
 use crate::messages::{
-    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied, Locate,
-    Stats, TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetGrowth, GetJobInput, GetMarkers, GetTail,
+    HasApplied, Locate, Stats, TabletRequest,
 };
 use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
 const MARKERS_PER_REQUEST: u64 = 1 << 16;
 const DEAD_ROWS_PER_REQUEST: u32 = 1 << 18;
+/// A call for up to this many values is likely to have a small reply.
+const TAIL_VALUES: u64 = 1 << 17;
 
 silt_core::settings! {
     pub struct DeltaClientSettings {
@@ -68,6 +70,35 @@ impl DeltaClient {
     /// be a later one. Keep a call to some tens of megabytes.
     pub async fn fetch(&self, catalog: &Catalog, at: Lsn, wants: Vec<(TabletId, Want)>) -> Result<Vec<Fetched>> {
         self.ask_all(catalog, at, wants).await
+    }
+
+    /// As [`Self::fetch`], for a query that is waiting. The little that a warm query lacks then takes a lane of its own, and
+    /// does not queue for the memory that large replies need.
+    pub async fn fetch_for_query(
+        &self,
+        catalog: &Catalog,
+        at: Lsn,
+        wants: Vec<(TabletId, Want)>,
+    ) -> Result<Vec<Fetched>> {
+        if wants.iter().map(|(_, want)| want.values()).sum::<u64>() > TAIL_VALUES {
+            return Box::pin(self.fetch(catalog, at, wants)).await;
+        }
+        let tails = wants.iter().map(|(tablet, want)| (*tablet, GetTail(want.clone()))).collect();
+        let answers = self.ask_all(catalog, at, tails).await?;
+        let large = wants.into_iter().zip(&answers).filter(|(_, answer)| answer.is_none()).map(|(want, _)| want);
+        let large = match large.collect_vec() {
+            large if large.is_empty() => Vec::new(),
+            large => Box::pin(self.fetch(catalog, at, large)).await?,
+        };
+        let mut large = large.into_iter();
+        Ok(answers.into_iter().filter_map(|answer| answer.or_else(|| large.next())).collect())
+    }
+
+    /// As much of each want as a replica has applied, which is at least `at`. It makes no replica apply any sooner. An answer
+    /// is `None` if there is nothing new, too much, or no replica to say.
+    pub async fn growth(&self, catalog: &Catalog, at: Lsn, wants: Vec<(TabletId, Want)>) -> Vec<Option<Fetched>> {
+        let questions = wants.into_iter().map(|(tablet, want)| (tablet, GetGrowth(want))).collect_vec();
+        self.replicas.ask(catalog, at, false, &questions).await.into_iter().map(|answer| answer.ok()?).collect()
     }
 
     /// The row of each key that is live at `at`. The catalog must be that of `at`.

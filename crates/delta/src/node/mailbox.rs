@@ -403,6 +403,11 @@ impl Mailbox {
         self.check_disk(outcome.unwrap_or_else(|| Err(self.being_rebuilt())))
     }
 
+    /// Reads the tablet, unless that would have to wait for its lock. `read` must not use the disk.
+    pub fn try_read<T>(&self, read: impl FnOnce(&DeltaTablet) -> Option<T>) -> Option<T> {
+        read(self.tablet.try_read()?.as_ref()?)
+    }
+
     /// If a read met a damaged local file, gives the tablet up. The other replica can answer meanwhile.
     pub fn check_disk<T>(&self, outcome: Result<T>) -> Result<T> {
         match outcome {

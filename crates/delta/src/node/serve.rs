@@ -1,4 +1,5 @@
-//! Answering readers: wait until each tablet has reached the LSN, then ask it, off the async threads.
+//! Answering readers: wait until each tablet has reached the LSN, then ask it. That is done off the async threads, unless it is
+//! brief and cannot block.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,14 +15,23 @@ use crate::Want;
 use crate::checkpoint::StoredTablet;
 use crate::checkpoint::pack::Pack;
 use crate::messages::{
-    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetChanges, GetDeadRows, GetJobInput, GetMarkers,
-    HasApplied, Locate, Stats, TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetChanges, GetDeadRows, GetGrowth, GetJobInput,
+    GetMarkers, GetTail, HasApplied, Locate, Stats, TabletRequest,
 };
-use crate::tablet::Copies;
+use crate::tablet::{Copies, DeltaTablet};
+
+/// How much one call may copy on the thread that serves the network. Handing over to another thread and back takes about as long.
+const INLINE_BYTES: u64 = 256 << 10;
+/// Describing a part costs about as much as copying this many bytes.
+const PART_BYTES: u64 = 128;
+/// The most that the tails of one reply may take.
+const TAILS_BYTES: u64 = 1 << 20;
 
 pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<Describe>);
     routes.on(node, answer::<Want>);
+    routes.on(node, answer::<GetTail>);
+    routes.on(node, answer::<GetGrowth>);
     routes.on(node, answer::<Locate>);
     routes.on(node, answer::<DeletedVersions>);
     routes.on(node, answer::<GetJobInput>);
@@ -42,6 +52,16 @@ trait ReadRequest: TabletRequest {
     const HAS_ROWS: bool = false;
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer>;
+
+    /// The answer, if it needs no disk and copies no more than `allowance_bytes`, which it takes its cost from.
+    fn read_inline(&self, _tablet: &DeltaTablet, _at: Lsn, _allowance_bytes: &mut u64) -> Option<Self::Answer> {
+        None
+    }
+
+    /// Withholds an answer that its reply has no room for.
+    fn fit(answer: Self::Answer, _room_bytes: &mut u64) -> Self::Answer {
+        answer
+    }
 }
 
 async fn answer<Q: ReadRequest>(
@@ -84,17 +104,27 @@ async fn read_all<Q: ReadRequest>(
     mailboxes: Vec<Result<Arc<Mailbox>>>,
     questions: Vec<(TabletId, Q)>,
 ) -> (Vec<Result<Q::Answer>>, Vec<(TabletId, Q)>, Option<RoomToSend>) {
+    let (mut allowance_bytes, mut room_bytes) = (INLINE_BYTES, TAILS_BYTES);
+    let inline = |(mailbox, (_, asked)): (&Result<Arc<Mailbox>>, &(TabletId, Q))| {
+        let answer = mailbox.as_ref().ok()?.try_read(|tablet| asked.read_inline(tablet, at, &mut allowance_bytes))?;
+        Some(Q::fit(answer, &mut room_bytes))
+    };
+    let early = Vec::from_iter(mailboxes.iter().zip(&questions).map(inline));
+    let is_complete = early.iter().all(Option::is_some);
     // The thread has the turn, because it goes on even if the request is dropped.
     let turn = if Q::HAS_ROWS { Some(node.replies.turn_to_build(caller()).await) } else { None };
-    let answering = node.host.cores.foreground(move || {
-        let answers = Vec::from_iter(
-            mailboxes.into_iter().zip(&questions).map(|(mailbox, (_, asked))| asked.read(&*mailbox?, at)),
-        );
+    let finish = move || {
+        let answer = |(early, mailbox, (_, asked)): (_, Result<Arc<Mailbox>>, &(TabletId, Q))| match early {
+            Some(answer) => Ok(answer),
+            None => Ok(Q::fit(asked.read(&*mailbox?, at)?, &mut room_bytes)),
+        };
+        let answers = Vec::from_iter(itertools::izip!(early, mailboxes, &questions).map(answer));
         let sent_bytes = postcard::experimental::serialized_size(&answers).unwrap_or(0);
         metrics::counter!("silt_delta_sent_bytes_total", "method" => Q::METHOD).increment(sent_bytes as u64);
         (answers, questions, sent_bytes, turn)
-    });
-    let (answers, questions, sent_bytes, turn) = answering.await;
+    };
+    let (answers, questions, sent_bytes, turn) =
+        if is_complete { finish() } else { node.host.cores.foreground(finish).await };
     let Some(turn) = turn else { return (answers, questions, None) };
     (answers, questions, Some(node.replies.room_to_send(turn, sent_bytes).await))
 }
@@ -153,6 +183,46 @@ impl ReadRequest for Describe {
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
         mailbox.read(|tablet| tablet.describe(at, &self.bounded))
+    }
+
+    fn read_inline(&self, tablet: &DeltaTablet, at: Lsn, allowance_bytes: &mut u64) -> Option<Self::Answer> {
+        *allowance_bytes = allowance_bytes.checked_sub(tablet.part_count() as u64 * PART_BYTES)?;
+        tablet.describe(at, &self.bounded).ok()
+    }
+}
+
+impl ReadRequest for GetTail {
+    const MAY_REHYDRATE: bool = true;
+
+    fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
+        let is_small = mailbox.read(|tablet| Ok(tablet.estimated_bytes(&self.0) <= TAILS_BYTES))?;
+        is_small.then(|| self.0.read(mailbox, at)).transpose()
+    }
+
+    fn read_inline(&self, tablet: &DeltaTablet, at: Lsn, allowance_bytes: &mut u64) -> Option<Self::Answer> {
+        let want = Some(&self.0).filter(|want| !tablet.needs_disk(want))?;
+        *allowance_bytes = allowance_bytes.checked_sub(tablet.estimated_bytes(want))?;
+        tablet.fetch(at, want).ok()?.load().ok().map(Some)
+    }
+
+    fn fit(answer: Self::Answer, room_bytes: &mut u64) -> Self::Answer {
+        *room_bytes = room_bytes.checked_sub(answer.as_ref()?.size_bytes() as u64)?;
+        answer
+    }
+}
+
+impl ReadRequest for GetGrowth {
+    fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
+        let want = mailbox.read(|tablet| Ok(tablet.held_part_of(&self.0)))?;
+        want.map_or(Ok(None), |want| GetTail(want).read(mailbox, at))
+    }
+
+    fn read_inline(&self, tablet: &DeltaTablet, at: Lsn, allowance_bytes: &mut u64) -> Option<Self::Answer> {
+        tablet.held_part_of(&self.0).map_or(Some(None), |want| GetTail(want).read_inline(tablet, at, allowance_bytes))
+    }
+
+    fn fit(answer: Self::Answer, room_bytes: &mut u64) -> Self::Answer {
+        GetTail::fit(answer, room_bytes)
     }
 }
 

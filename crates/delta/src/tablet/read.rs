@@ -15,6 +15,8 @@ use super::{DeltaTablet, keys};
 use crate::{ChunkView, Fetched, Marker, TabletStats, TabletView, Want};
 
 const MARKER_REPLY_BYTES: usize = 4 << 20;
+/// In a table whose longest texts are no longer than this, those that queries scan are mostly a dictionary's words.
+const SHORT_TEXT_BYTES: u64 = 256;
 
 /// The answer to a [`Want`]. [`Self::load`] finishes it, and needs no lock on the tablet.
 pub enum Found {
@@ -53,6 +55,42 @@ impl DeltaTablet {
             retained_bytes: usage.retained_bytes,
             unfolded_since: self.unfolded_since.filter(|_| usage.delta_bytes > 0),
         })
+    }
+
+    /// How many parts [`Self::describe`] visits.
+    pub fn part_count(&self) -> usize {
+        self.chunks.len() + self.files.len()
+    }
+
+    /// About how many bytes [`Self::fetch`] would copy. It takes each text to be as long as the average of the widest column.
+    pub fn estimated_bytes(&self, want: &Want) -> u64 {
+        const VALUE_BYTES: u64 = 4;
+        let Want::Rows { chunk, columns, rows } = want else { return want.values() * VALUE_BYTES };
+        let Some(chunk) = self.chunk(*chunk) else { return 0 };
+        let texts = chunk.column_types.iter().filter(|(id, ty)| ty.class().has_any_length() && columns.contains(id));
+        let text_bytes = (chunk.widest_bytes() / u64::from(chunk.rows.now().max(1))).saturating_sub(SHORT_TEXT_BYTES);
+        want.values() * VALUE_BYTES + texts.count() as u64 * rows.len() as u64 * text_bytes
+    }
+
+    /// As much of a want as it has, unless that is nothing.
+    pub fn held_part_of(&self, want: &Want) -> Option<Want> {
+        let mut want = want.clone();
+        let (range, end) = match &mut want {
+            Want::Rows { chunk, rows, .. } => (rows, self.chunk(*chunk)?.rows.now()),
+            Want::Tombstones { part, dead } => (dead, self.tombstones(*part)?.count()),
+            Want::PageDirectory { .. } => return None,
+        };
+        range.end = range.end.min(end);
+        (range.start < range.end).then_some(want)
+    }
+
+    /// Whether fetching this may read the disk.
+    pub fn needs_disk(&self, want: &Want) -> bool {
+        match want {
+            Want::Rows { chunk, .. } => self.chunk(*chunk).is_some_and(Chunk::has_spilled),
+            Want::Tombstones { .. } => false,
+            Want::PageDirectory { .. } => true,
+        }
     }
 
     /// Rows and tombstones never change, so whichever it still holds are right, whatever `at` is.

@@ -113,12 +113,13 @@ impl PhysicalExtensionCodec for Codec {
         context: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let scan = |spec, assigned_to| Ok(Arc::new(ScanExec::new(self.reader.clone(), spec, assigned_to)) as _);
+        let scan = |spec, assigned_to| ScanExec::new(self.reader.clone(), spec, assigned_to);
         match (postcard::from_bytes(bytes), inputs) {
-            (Ok(Operator::Scan { spec, assigned_to }), []) => scan(spec, assigned_to),
+            (Ok(Operator::Scan { spec, assigned_to }), []) => Ok(Arc::new(scan(spec, assigned_to))),
             (Ok(Operator::DividedScan(spec)), []) if let DividedScan::Decoding(assignment, node) = &self.divided => {
                 let Assignment { slices, partitions, parts_pruned } = assignment.clone();
-                scan(Arc::new(ScanSpec { slices, partitions, parts_pruned, ..*spec }), Some(node.clone()))
+                let spec = Arc::new(ScanSpec { slices, partitions, parts_pruned, ..*spec });
+                Ok(Arc::new(scan(spec, Some(node.clone())).executed_once()))
             }
             (Ok(Operator::TaskRoot), [input]) => Ok(TaskRootExec::over(input.clone())),
             (Ok(Operator::Yield), [input]) => JoinOutputExec::over(input.clone()),

@@ -141,6 +141,7 @@ impl Distribution {
     pub fn keep_warm(&self) -> BoxFuture<'_, Infallible> {
         Box::pin(async move {
             tokio::select! {
+                never = self.0.reader.keep_following() => never,
                 never = self.follow_jobs() => never,
                 never = self.keep_topping_up() => never,
                 never = self.keep_disk_standby() => never,

@@ -206,7 +206,7 @@ impl Network for Endpoint {
             drop(routes);
             *network.0.lock().replied_bytes.entry(to.clone()).or_default() +=
                 answer.as_ref().map_or(0, Bytes::len) as u64;
-            if let (Lane::Bulk | Lane::Entries, Ok(reply)) = (lane, &answer) {
+            if let (Lane::Bulk | Lane::Entries | Lane::Query, Ok(reply)) = (lane, &answer) {
                 tokio::select! {
                     biased;
                     () = network.transmit(&from, reply.len()) => {}

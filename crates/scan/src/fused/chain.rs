@@ -356,11 +356,15 @@ impl RunningChain {
         self.tables.clone().wait().map_ok(|tables| BlockFilter { chain, tables }).map_err(to_datafusion)
     }
 
-    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<FilteredBlock>> {
+    /// Filters the blocks that `read` takes from the scan.
+    pub fn blocks(
+        &self,
+        read: impl FnOnce(&ScanExec) -> BoxStream<'static, silt_core::Result<ScanBlock>> + Send + 'static,
+    ) -> BoxStream<'static, Result<FilteredBlock>> {
         let chain = self.chain.clone();
         let block_filter = self.block_filter();
         let blocks = async move {
-            let mut blocks = Box::pin(chain.scan().blocks(partition).map_err(to_datafusion).peekable());
+            let mut blocks = Box::pin(read(chain.scan()).map_err(to_datafusion).peekable());
             // Load the small tables and the first block concurrently, since each may wait for the delta or the store.
             let block_filter = futures::join!(block_filter, async { blocks.as_mut().peek().await.is_some() }).0?;
             Ok(blocks.map_ok(move |block| block_filter.apply(block)))

@@ -242,7 +242,7 @@ impl FusedExec {
             return Ok(reusing.groups(partition, running, self.schema(), memory, time));
         }
         let groups = PartialGroups::new(grouping.clone(), self.schema(), memory)?;
-        Ok(groups.consume(running.blocks(partition), time).boxed())
+        Ok(groups.consume(running.blocks(move |scan| scan.any_blocks(partition)), time).boxed())
     }
 }
 
@@ -283,7 +283,8 @@ impl ExecutionPlan for FusedExec {
         let batch_rows = context.session_config().batch_size();
         let batches = match output {
             FusedOutput::Rows(outputs) => {
-                let frames = running.blocks(partition).map_ok(|block| stream::iter(block.frames())).try_flatten();
+                let blocks = running.blocks(move |scan| scan.blocks(partition));
+                let frames = blocks.map_ok(|block| stream::iter(block.frames())).try_flatten();
                 widened(frames, outputs.clone(), schema.clone(), time).boxed()
             }
             FusedOutput::TopK(outputs, top_k) => {

@@ -81,7 +81,7 @@ pub(super) async fn plan_blocks(
     let footers = Vec::from_iter(spec.slices.iter().map(footer));
     let footers = stream::iter(footers).buffered(FILES_AT_ONCE).try_collect::<Vec<_>>();
     let (footers, masks, ()) =
-        try_join3(footers, context.tombstones(&masked), fetch_newest(spec, context, &masked)).await?;
+        try_join3(footers, context.catch_up(&masked, &spec.columns), fetch_newest(spec, context, &masked)).await?;
 
     let mut planned = Vec::new();
     let mut masks = masks.into_iter();
@@ -121,15 +121,15 @@ pub(super) async fn plan_blocks(
     ))
 }
 
-/// Prefetches each tablet's last chunk, which has probably grown since it was cached. Doing that while the tombstones
-/// are being fetched saves a round trip to the delta.
+/// Prefetches each tablet's last chunk, in case it has grown by more than could come with the tombstones. Doing that while
+/// those are being fetched saves a round trip to the delta.
 async fn fetch_newest(spec: &ScanSpec, context: &ReadContext, parts: &[Arc<Part>]) -> Result<()> {
     let newest = parts.chunk_by(|a, b| a.tablet == b.tablet).filter_map(|parts| parts.last());
     let chunks = newest.filter(|part| matches!(part.id, PartId::Chunk(_)));
     let held = context.read_ahead_reservation();
     let mut ids = Vec::new();
     for part in chunks {
-        let id = BlockId { part: part.clone(), block: 0, rows: part.rows, footer: None };
+        let id = BlockId::of_chunk(part);
         if held.bytes() > NEWEST_CHUNKS_BYTES || !held.try_grow(guess_size(spec, &id)) {
             break;
         }

@@ -30,8 +30,11 @@ use super::blocks::{self, BlocksByPartition, PlannedBlock, ScanBlock};
 use super::counters::ScanCounters;
 use super::read_ahead;
 use super::spec::{PartSlice, ScanSpec};
+use super::stealing::{self, Shares};
 use crate::reader::{ReadContext, ReadPriority, TableReader};
 use crate::yielding::yield_periodically;
+
+type BlockStream = BoxStream<'static, Result<ScanBlock>>;
 
 /// Scans the slices in a [`ScanSpec`].
 ///
@@ -47,6 +50,8 @@ pub struct ScanExec {
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
     shared: OnceLock<SharedScan>,
+    /// It is absent unless each partition is sure to be executed once.
+    shares: Option<Arc<OnceLock<Arc<Shares>>>>,
 }
 
 /// The state that all partitions share. The first partition to execute creates it.
@@ -73,7 +78,14 @@ impl ScanExec {
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
             metrics: ExecutionPlanMetricsSet::new(),
             shared: OnceLock::new(),
+            shares: None,
         }
+    }
+
+    /// Promises that every partition will be executed exactly once, so that they may [steal](stealing) from each other.
+    #[must_use]
+    pub fn executed_once(self) -> Self {
+        Self { shares: Some(Arc::default()), ..self }
     }
 
     pub fn spec(&self) -> &Arc<ScanSpec> {
@@ -105,12 +117,26 @@ impl ScanExec {
     }
 
     /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks now and then.
-    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<ScanBlock>> {
+    pub fn blocks(&self, partition: usize) -> BlockStream {
         let read = self.block_reader();
         self.plan_blocks()
             .map_ok(move |by_partition| read(by_partition[partition].clone()))
             .try_flatten_stream()
             .boxed()
+    }
+
+    /// As [`Self::blocks`], for an operator to which it does not matter which partition has a block.
+    pub fn any_blocks(&self, partition: usize) -> BlockStream {
+        let Some(shares) = self.shares.clone().filter(|_| !self.spec.is_lookup()) else {
+            return self.blocks(partition);
+        };
+        let (spec, context) = (self.spec.clone(), self.shared.get_or_init(|| self.start()).context.clone());
+        let watched = self.watcher();
+        let read = move |planned: BlocksByPartition| {
+            let shares = shares.get_or_init(|| Arc::new(Shares::new(planned.iter().map(Vec::len)))).clone();
+            watched(stealing::read(spec, context, planned, shares, partition))
+        };
+        self.plan_blocks().map_ok(read).try_flatten_stream().boxed()
     }
 
     /// Decides which blocks each partition has to read. It is the first half of [`Self::blocks`], for an operator that
@@ -144,7 +170,7 @@ impl ScanExec {
 
     /// Reads blocks, as the second half of [`Self::blocks`]. They may be any blocks of the scan's parts, under any
     /// masks.
-    pub fn read(&self, planned: Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> {
+    pub fn read(&self, planned: Vec<PlannedBlock>) -> BlockStream {
         self.block_reader()(planned)
     }
 
@@ -159,12 +185,18 @@ impl ScanExec {
         self.read(planned).map_ok(decode).try_flatten().boxed()
     }
 
-    fn block_reader(&self) -> impl FnOnce(Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> + use<> {
-        let SharedScan { context, counters, .. } = self.shared.get_or_init(|| self.start()).clone();
-        let spec = self.spec.clone();
+    fn block_reader(&self) -> impl FnOnce(Vec<PlannedBlock>) -> BlockStream + use<> {
+        let (spec, context) = (self.spec.clone(), self.shared.get_or_init(|| self.start()).context.clone());
+        let watched = self.watcher();
+        move |planned| watched(read_ahead::read(spec, context, planned))
+    }
+
+    /// Makes a stream of blocks yield now and then, and records its blocks and its failures.
+    fn watcher(&self) -> impl FnOnce(BlockStream) -> BlockStream + use<> {
+        let counters = self.shared.get_or_init(|| self.start()).counters.clone();
         let table = self.spec.table;
         let reader = self.reader.clone();
-        move |planned| {
+        move |blocks| {
             let record = move |block: Result<ScanBlock>| {
                 match block {
                     Ok(_) => counters.blocks_read.add(1),
@@ -172,7 +204,7 @@ impl ScanExec {
                 }
                 block
             };
-            yield_periodically(read_ahead::read(spec, context, planned)).map(record).boxed()
+            yield_periodically(blocks).map(record).boxed()
         }
     }
 

@@ -6,7 +6,7 @@
 //! 1. [`table`] turns the query's filters into a [`Condition`], and prunes the parts whose minimum and maximum values
 //!    rule it out. If the filters name whole primary keys, it looks those up instead. The result is a [`ScanSpec`].
 //! 2. [`blocks`] reads the footers and tombstones of the spec's parts, prunes blocks in the same way, and reads the
-//!    others. Each comes out as vectors of narrow codes with a mask of its live rows.
+//!    others. Each comes out as vectors of narrow codes with a mask of its live rows. Partitions may share that work by [`stealing`].
 //! 3. [`exec`] decodes the live rows into Arrow batches.
 //!
 //! The first step runs on the coordinator, and the others on whichever nodes the spec is sent to. A fused operator,
@@ -26,6 +26,7 @@ mod one_row;
 mod parallelism;
 mod read_ahead;
 mod spec;
+mod stealing;
 mod table;
 mod without_inputs;
 

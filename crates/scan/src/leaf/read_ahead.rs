@@ -151,7 +151,7 @@ impl BatchesAhead {
 }
 
 /// Masks out the rows that the key filters reject. Returns `None` if no row is left.
-fn apply_key_filters(spec: &ScanSpec, mut block: ScanBlock) -> Option<ScanBlock> {
+pub(super) fn apply_key_filters(spec: &ScanSpec, mut block: ScanBlock) -> Option<ScanBlock> {
     for (column, keys) in &spec.key_filters {
         let live = block.live.unwrap_or_else(|| BooleanBuffer::new_set(block.id.rows as usize));
         let kept = keys.keep(&block.vectors[*column], &live);

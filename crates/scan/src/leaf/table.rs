@@ -244,6 +244,7 @@ impl SiltTable {
                 self.reader.locate(&self.snapshot, &self.table, &keys).await?.into_iter().map(slice).collect();
             return Ok(spec);
         }
+        self.reader.list_ahead(&self.snapshot, self.table.id);
         let view = self.reader.describe(&self.snapshot, &self.table, &spec.condition.columns()).await?;
         let sort_column = schema.order_by.first().filter(|&&column| spec.condition.range_of(column).0 != Value::Null);
         spec.newest = sort_column.and_then(|&column| view.newest(column));

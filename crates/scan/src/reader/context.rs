@@ -53,12 +53,26 @@ pub struct BlockId {
 }
 
 impl BlockId {
+    /// A chunk's only block.
+    pub fn of_chunk(part: &Arc<Part>) -> Self {
+        Self { part: part.clone(), block: 0, rows: part.rows, footer: None }
+    }
+
     /// The type that the column had when the part was written, or `None` if the column was added later.
     pub(super) fn written_as(&self, column: ColumnId) -> Option<ColumnType> {
         match &self.part.origin {
             PartOrigin::Chunk { columns, .. } => columns.iter().find(|&&(id, _)| id == column).map(|&(_, ty)| ty),
             PartOrigin::File { .. } => self.footer().layout.column_type(column),
         }
+    }
+
+    /// The column in its present type. `stored` gives it as it was written, and is not called if it was added later.
+    fn present(&self, column: &Column, stored: impl FnOnce() -> Option<CacheEntry>) -> Option<Arc<Vector>> {
+        let Some(written_as) = self.written_as(column.id) else {
+            return Some(Arc::new(Vector::constant(column.ty.class(), column.backfill.as_datum(), self.rows as usize)));
+        };
+        let vector = stored()?.into_vector();
+        Some(if written_as.is_held_like(column.ty) { vector } else { Arc::new(vector.widen(written_as, column)) })
     }
 
     /// An estimate of the memory that one of its vectors takes.
@@ -86,7 +100,10 @@ impl BlockId {
 }
 
 /// Pairs each block with those of `columns` that it stores.
-fn written<'a>(blocks: &'a [BlockId], columns: &'a [Column]) -> impl Iterator<Item = (&'a BlockId, &'a Column)> {
+pub(super) fn written<'a>(
+    blocks: &'a [BlockId],
+    columns: &'a [Column],
+) -> impl Iterator<Item = (&'a BlockId, &'a Column)> {
     blocks.iter().cartesian_product(columns).filter(|(block, column)| block.written_as(column.id).is_some())
 }
 
@@ -198,6 +215,23 @@ impl ReadContext {
         })
     }
 
+    /// What [`Self::vectors`] would return for one block, if it is in memory. The caller must [count](Self::count_hits) it.
+    pub fn vectors_in_memory(&self, block: &BlockId, columns: &[Column]) -> Option<Vec<Arc<Vector>>> {
+        let cached = |column: &Column| {
+            let key = self.key(&block.part, CacheItem::Vector { block: block.block, column: column.id }, block.rows);
+            match block.part.origin {
+                PartOrigin::File { .. } => self.reader.0.cache.get(&key),
+                PartOrigin::Chunk { .. } => self.reader.0.prefixes.peek(&key),
+            }
+        };
+        columns.iter().map(|column| block.present(column, || cached(column))).collect()
+    }
+
+    pub fn count_hits(&self, block: &BlockId, columns: &[Column]) {
+        note_progress();
+        self.counters.cache_hits.add(written(std::slice::from_ref(block), columns).count());
+    }
+
     /// Returns a file's footer, or `None` for a chunk.
     pub async fn footer(&self, part: &Part) -> Result<Option<Arc<Footer>>> {
         let PartOrigin::File { footer, checksum, .. } = &part.origin else { return Ok(None) };
@@ -276,12 +310,8 @@ impl ReadContext {
         let mut in_files = in_files.into_iter();
         let mut in_chunks = in_chunks.into_iter();
         let mut present = |block: &BlockId, column: &Column| {
-            let Some(written_as) = block.written_as(column.id) else {
-                return Arc::new(Vector::constant(column.ty.class(), column.backfill.as_datum(), block.rows as usize));
-            };
-            let found = if block.footer.is_some() { in_files.next() } else { in_chunks.next() };
-            let vector = found.expect("there is one result for each request").into_vector();
-            if written_as.is_held_like(column.ty) { vector } else { Arc::new(vector.widen(written_as, column)) }
+            let found = || if block.footer.is_some() { in_files.next() } else { in_chunks.next() };
+            block.present(column, found).expect("there is one result for each request")
         };
         Ok(blocks.iter().map(|block| columns.iter().map(|column| present(block, column)).collect()).collect())
     }
@@ -412,6 +442,8 @@ impl ReadContext {
 
     pub(super) async fn read_delta(&self, wants: Vec<(TabletId, Want)>) -> Result<Vec<Fetched>> {
         const WANTS_PER_CALL: usize = 256;
+        /// A warm scan wants a few tombstones of each of many files, and those may all go together.
+        const SMALL_CALL_VALUES: u64 = 1 << 17;
         let log = &self.reader.0.log;
         let mut latest = log.latest();
         // A worker's catalog may be older than its coordinator's, and lack a new tablet.
@@ -419,17 +451,12 @@ impl ReadContext {
             latest = log.snapshot().await?;
         }
         let catalog = latest.catalog;
-        let calls =
-            wants.chunks(WANTS_PER_CALL).map(|wants| self.reader.0.delta.fetch(&catalog, self.at, wants.to_vec()));
+        let is_small = wants.iter().map(|(_, want)| want.values()).sum::<u64>() <= SMALL_CALL_VALUES;
+        let calls = wants.chunks(if is_small { usize::MAX } else { WANTS_PER_CALL });
+        let calls = calls.map(|wants| self.reader.0.delta.fetch_for_query(&catalog, self.at, wants.to_vec()));
         let _timer = (!wants.is_empty()).then(|| self.counters.delta_time.timer());
         let fetched = try_join_all(calls).await?.into_iter().flatten().collect_vec();
-        let size = |fetched: &Fetched| match fetched {
-            Fetched::Rows(vectors) => vectors.iter().map(Bytes::len).sum(),
-            Fetched::Tombstones(positions) => size_of_val(&positions[..]),
-            Fetched::Gone => 0,
-            Fetched::PageDirectory(directory) => directory.as_ref().map_or(0, Bytes::len),
-        };
-        let size_bytes: usize = fetched.iter().map(size).sum();
+        let size_bytes: usize = fetched.iter().map(Fetched::size_bytes).sum();
         self.counters.delta_bytes.add(size_bytes);
         counter!("silt_scan_delta_bytes_total").increment(size_bytes as u64);
         Ok(fetched)

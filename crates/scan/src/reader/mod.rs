@@ -15,6 +15,8 @@
 //! 4. [`tails`] fetches the rows and tombstones that the delta has gained. [`prefixes`] makes concurrent queries share
 //!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
 //!
+//! [`sequels`] does the second step ahead of a query, and [`following`] does most of the fourth.
+//!
 //! A look-up reads only its own rows ([`picking`]): from the cache, from the node that holds their block ([`holders`]),
 //! or from single [`pages`] of a file. Small reads of a file ask for its [copy](copies) on a node's disk before the store.
 //! Rollups read the rows that have died by [`gathering`] them, from [`strips`] if their blocks are on the disk.
@@ -29,6 +31,7 @@ mod copies;
 mod entry;
 mod erasure;
 mod file_tree;
+mod following;
 #[cfg(test)]
 mod formats;
 mod gathering;
@@ -45,6 +48,7 @@ mod prefixes;
 mod preload;
 mod probation;
 mod recorder;
+mod sequels;
 mod strips;
 mod tails;
 mod tombstones;
@@ -64,6 +68,7 @@ use silt_host::memory::ElasticCache;
 use silt_host::{Cores, Host, Random, Rpc, watch};
 use silt_log::{LogClient, Snapshot};
 use silt_store::{CacheSettings, ObjectCopies, Store};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use self::cached_parts::CachedParts;
@@ -71,6 +76,7 @@ pub use self::context::{BlockId, ReadContext, ReadCounters};
 pub(crate) use self::context::{FILES_AT_ONCE, VectorId};
 pub use self::entry::Footer;
 use self::entry::{PartCache, PartCacheKey};
+use self::following::Followed;
 use self::gathering::GatheredBlocks;
 use self::holders::FindHolder;
 use self::in_flight::InFlight;
@@ -90,6 +96,7 @@ use self::prefixes::Prefixes;
 pub(crate) use self::preload::{CacheTier, Loan};
 use self::probation::Probation;
 use self::recorder::HeatRecorder;
+use self::sequels::Sequels;
 use self::strips::BlocksReadBack;
 pub use self::tombstones::{LiveMask, TombstonePrefix};
 pub use self::usage::{ColumnUsage, TableUse};
@@ -118,7 +125,11 @@ struct ReaderState {
     copied_tablets: Mutex<HashSet<TabletId>>,
     in_flight: InFlight,
     prefixes: Arc<Prefixes>,
+    followed: Followed,
+    /// The runtime that serves the network.
+    network: Handle,
     listings: PartListings,
+    sequels: Sequels,
     key_batches: KeyBatches,
     cached_parts: CachedParts,
     probation: Probation,
@@ -166,7 +177,10 @@ impl TableReader {
             copies,
             copied_tablets: Mutex::default(),
             in_flight: InFlight::new(size.in_flight_bytes),
+            followed: Followed::default(),
+            network: Handle::current(),
             listings: PartListings::new(),
+            sequels: Sequels::new(),
             key_batches: KeyBatches::default(),
             cached_parts: CachedParts::default(),
             probation: Probation::new(size.memory_bytes),
@@ -233,6 +247,18 @@ impl TableReader {
     /// columns.
     pub async fn describe(&self, snapshot: &ReadSnapshot, table: &Table, bounded: &[ColumnId]) -> Result<TableView> {
         self.0.listings.describe(&self.0.delta, snapshot, table, bounded).await
+    }
+
+    /// Notes that a query is about to scan the table, and starts to list the one that its transaction is likely to
+    /// [read next](sequels).
+    pub fn list_ahead(&self, snapshot: &ReadSnapshot, table: TableId) {
+        match snapshot.note_read(table) {
+            Some(first) if first != table => self.0.sequels.follow(first, table),
+            None if let Some(next) = self.0.sequels.begin(table).and_then(|next| snapshot.table(next).ok()) => {
+                self.0.listings.ask_ahead(&self.0.delta, snapshot, next);
+            }
+            _ => {}
+        }
     }
 
     /// Drops the cached list of a table's parts. It is called after a failed read, so that a retry asks the delta

@@ -5,6 +5,7 @@
 //! (single-flight), and a table that has not changed needs none.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -15,11 +16,16 @@ use silt_delta::{ChunkView, DeltaClient, TabletView};
 use silt_host::Flight;
 use silt_host::stall::waiting_for;
 use silt_part::BLOCK_ROWS;
+use tokio::time::Instant;
 
 use super::ReadSnapshot;
 use super::file_tree::FileTree;
 
 const MAX_TABLES_REMEMBERED: usize = 8192;
+/// Concurrent queries do not arrive in the order of their snapshots. So a new listing does not replace the few that were asked
+/// for just before it.
+const MAX_LISTINGS_PER_TABLE: usize = 8;
+const CONCURRENT_WITHIN: Duration = Duration::from_millis(50);
 
 /// One part at one snapshot: its first `rows` rows, less those named by its first `dead` tombstones. It has at least
 /// one row.
@@ -207,13 +213,14 @@ pub(crate) fn newest_value<'a>(tablets: impl Iterator<Item = impl Iterator<Item 
     highest.get(highest.len().checked_sub(1)? / 2).copied()
 }
 
-/// The most recent listing of each table's parts.
-pub(super) struct PartListings(Mutex<quick_cache::unsync::Cache<TableId, PartListing>>);
+/// The most recent listings of each table's parts, in the order of their snapshots.
+pub(super) struct PartListings(Mutex<quick_cache::unsync::Cache<TableId, Vec<PartListing>>>);
 
 /// One request to the delta for a table's parts, finished or still in flight, and the state that it is valid for.
 #[derive(Clone)]
 struct PartListing {
     at: Lsn,
+    asked_at: Instant,
     last_write: Lsn,
     tablets: Arc<[Arc<Tablet>]>,
     trees: Arc<[LazyTree]>,
@@ -239,6 +246,11 @@ impl PartListings {
         Ok(TableView { tablets, trees, sort_column: table.schema.order_by.first().copied(), views })
     }
 
+    /// Starts a listing that nobody is waiting for yet, with the bounds that the last one had.
+    pub fn ask_ahead(&self, delta: &DeltaClient, snapshot: &ReadSnapshot, table: &Table) {
+        self.find_or_ask(delta, snapshot, table, &[]).views.start();
+    }
+
     /// Returns the cached listing if it is valid for this snapshot, and otherwise starts a new request.
     fn find_or_ask(
         &self,
@@ -250,17 +262,18 @@ impl PartListings {
         let at = snapshot.lsn();
         let last_write = snapshot.last_write(table.id);
         let catalog = snapshot.catalog();
-        let mut latest = self.0.lock();
-        let known = latest.get(&table.id);
-        if let Some(known) = known
-            && known.last_write == last_write
-            && known.tablets.iter().map(Arc::as_ptr).eq(catalog.tablets_of(table).map(Arc::as_ptr))
-            && bounded.iter().all(|column| known.bounded.contains(column))
-            && !matches!(known.views.peek(), Some(Err(_)))
-        {
+        let mut tables = self.0.lock();
+        let is_valid = |known: &&PartListing| {
+            known.last_write == last_write
+                && known.tablets.iter().map(Arc::as_ptr).eq(catalog.tablets_of(table).map(Arc::as_ptr))
+                && bounded.iter().all(|column| known.bounded.contains(column))
+                && !matches!(known.views.peek(), Some(Err(_)))
+        };
+        if let Some(known) = tables.get(&table.id).and_then(|listings| listings.iter().rfind(is_valid)) {
             return known.clone();
         }
-        let before = known.into_iter().flat_map(|known| known.bounded.iter());
+        let mut listings = tables.remove(&table.id).map_or_else(Vec::new, |(_, listings)| listings);
+        let before = listings.iter().flat_map(|known| known.bounded.iter());
         let bounded: Arc<[_]> = before.chain(bounded).copied().sorted().dedup().collect();
         let views = {
             let delta = delta.clone();
@@ -271,14 +284,18 @@ impl PartListings {
         };
         let tablets: Arc<[_]> = catalog.tablets_of(table).cloned().collect();
         let tree_of = |(index, tablet): (usize, &Arc<Tablet>)| {
-            let known = known.filter(|known| known.tablets.get(index).is_some_and(|old| Arc::ptr_eq(old, tablet)));
+            let known =
+                listings.last().filter(|known| known.tablets.get(index).is_some_and(|old| Arc::ptr_eq(old, tablet)));
             known.map_or_else(LazyTree::default, |known| known.trees[index].clone())
         };
         let trees = tablets.iter().enumerate().map(tree_of).collect();
-        let asked = PartListing { at, last_write, tablets, trees, bounded, views };
-        if known.is_none_or(|known| known.at <= at) {
-            latest.insert(table.id, asked.clone());
-        }
+        let asked = PartListing { at, asked_at: Instant::now(), last_write, tablets, trees, bounded, views };
+        listings.insert(listings.partition_point(|known| known.at <= at), asked.clone());
+        let latest = listings.pop();
+        listings.retain(|known| known.asked_at.elapsed() < CONCURRENT_WITHIN);
+        listings.extend(latest);
+        listings.drain(..listings.len().saturating_sub(MAX_LISTINGS_PER_TABLE));
+        tables.insert(table.id, listings);
         asked
     }
 

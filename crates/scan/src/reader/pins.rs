@@ -30,11 +30,21 @@ pub(super) struct Pins(Arc<Mutex<BTreeMap<Lsn, usize>>>);
 impl Pins {
     pub fn pin(&self, snapshot: Snapshot) -> ReadSnapshot {
         *self.0.lock().entry(snapshot.lsn).or_default() += 1;
-        ReadSnapshot(Arc::new(Pinned { snapshot, pins: self.clone(), logged: OnceLock::new() }))
+        ReadSnapshot(Arc::new(Pinned {
+            snapshot,
+            pins: self.clone(),
+            logged: OnceLock::new(),
+            first_table: OnceLock::new(),
+        }))
     }
 
     pub fn kept(&self, snapshot: Snapshot, log: LogClient) -> ReadSnapshot {
-        ReadSnapshot(Arc::new(Pinned { snapshot, pins: self.clone(), logged: (None, log).into() }))
+        ReadSnapshot(Arc::new(Pinned {
+            snapshot,
+            pins: self.clone(),
+            logged: (None, log).into(),
+            first_table: OnceLock::new(),
+        }))
     }
 
     pub fn oldest(&self) -> Option<Lsn> {
@@ -57,6 +67,7 @@ struct Pinned {
     /// Set once the pin is durable. From then on the snapshot is no longer counted in `pins`.
     /// A kept checkpoint has it from the start, and needs no pin.
     logged: OnceLock<(Option<DurablePin>, LogClient)>,
+    first_table: OnceLock<TableId>,
 }
 
 impl Drop for Pinned {
@@ -117,6 +128,11 @@ impl ReadSnapshot {
     pub(super) fn catalog_for_delta(&self) -> Arc<Catalog> {
         let Some((_, log)) = self.0.logged.get() else { return self.catalog().clone() };
         Arc::new(Catalog { tables: self.catalog().tables.clone(), ..Catalog::clone(&log.latest().catalog) })
+    }
+
+    /// Notes that a table is being read. Returns the first one that was, unless this is the first call.
+    pub(super) fn note_read(&self, table: TableId) -> Option<TableId> {
+        self.0.first_table.set(table).err().and(self.0.first_table.get().copied())
     }
 
     pub fn table(&self, id: TableId) -> Result<&Arc<Table>> {

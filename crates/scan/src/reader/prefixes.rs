@@ -11,13 +11,14 @@
 //! So each byte crosses the network once, however many queries run. Each fetch is a [`Flight`], which belongs to no one
 //! query, so cancelling A does not fail B or C.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
+use hashbrown::HashMap;
 use parking_lot::Mutex;
 use silt_core::{Error, PartId, Result};
 use silt_host::{Flight, WeakFlight};
+use tokio::runtime::Handle;
 
 use super::entry::{CacheEntry, CacheItem, PartCache, PartCacheKey};
 
@@ -57,6 +58,12 @@ impl Prefix {
         Some(entry.clone())
     }
 
+    fn start(&self) {
+        if let PrefixSource::Arriving(load, _) = &self.source {
+            load.start();
+        }
+    }
+
     pub async fn entry(self) -> Result<CacheEntry> {
         match self.source {
             PrefixSource::Here(entry) => Ok(entry),
@@ -87,6 +94,19 @@ impl Prefixes {
     where
         F: Future<Output = Result<Vec<CacheEntry>>> + Send + 'static,
     {
+        self.get_on(None, wants, fill).await
+    }
+
+    /// As [`Self::get`], but the load runs on `runtime` if there is one, and not on the caller's.
+    pub async fn get_on<F>(
+        self: &Arc<Self>,
+        runtime: Option<&Handle>,
+        wants: &[PartCacheKey],
+        fill: impl FnOnce(Vec<Gap>) -> F,
+    ) -> Result<Vec<CacheEntry>>
+    where
+        F: Future<Output = Result<Vec<CacheEntry>>> + Send + 'static,
+    {
         let held = self.held(wants).await;
         let is_all_cached = held.iter().zip(wants).all(|(held, want)| covers(held.as_ref(), want));
         let prefixes: Vec<_> =
@@ -95,13 +115,40 @@ impl Prefixes {
         if let Some(entries) = prefixes.iter().map(Prefix::entry_if_here).collect() {
             return Ok(entries);
         }
-        try_join_all(prefixes.into_iter().map(Prefix::entry)).await
+        {
+            let _entered = runtime.map(Handle::enter);
+            prefixes.iter().for_each(Prefix::start);
+        }
+        // Hundreds of values come from the same few loads, so waiting for them in turn takes only a few waits.
+        let mut entries = Vec::with_capacity(prefixes.len());
+        for prefix in prefixes {
+            entries.push(prefix.entry().await?);
+        }
+        Ok(entries)
     }
 
     /// Returns the cached prefix, if it is in memory and long enough. It never fetches.
     pub fn peek(&self, want: &PartCacheKey) -> Option<CacheEntry> {
         let held = self.tips.lock().get(&(want.part, want.item))?.held?;
         self.cache.get(&held).filter(|_| held.length >= want.length)
+    }
+
+    /// The longest prefix of a value, if it is in memory and no longer one is on its way.
+    pub fn at_rest(&self, part: PartId, item: CacheItem) -> Option<(PartCacheKey, CacheEntry)> {
+        let tips = self.tips.lock();
+        let tip = tips.get(&(part, item))?;
+        let held = tip.held.filter(|held| tip.arriving.as_ref().is_none_or(|(length, ..)| *length <= held.length))?;
+        Some((held, self.cache.get(&held)?))
+    }
+
+    /// How much longer each of these is than the prefix that was last cached or is on its way. It is only a hint.
+    pub fn shortfalls(&self, wants: impl Iterator<Item = PartCacheKey>) -> Vec<u32> {
+        let tips = self.tips.lock();
+        let length = |tip: &Tip| tip.held.map(|key| key.length).max(tip.arriving.as_ref().map(|it| it.0));
+        let shortfall = |want: PartCacheKey| {
+            want.length.saturating_sub(tips.get(&(want.part, want.item)).and_then(length).unwrap_or(0))
+        };
+        wants.map(shortfall).collect()
     }
 
     pub fn retain(&self, keep: impl Fn(PartId) -> bool) {
@@ -169,23 +216,31 @@ impl Prefixes {
         arriving.into_iter().chain(held)
     }
 
-    /// Waits for a load and caches its entries, each in place of the shorter prefix that it extends.
+    /// Waits for a load and caches its entries.
     async fn insert_loaded(
         self: Arc<Self>,
         keys: Vec<PartCacheKey>,
         filled: impl Future<Output = Result<Vec<CacheEntry>>>,
     ) -> Result<LoadedEntries> {
         let entries = filled.await;
-        for (key, entry) in keys.iter().zip(entries.iter().flatten()) {
-            self.cache.insert(*key, entry.clone());
+        if let Ok(entries) = &entries {
+            self.insert(&keys, entries);
         }
         let mut tips = self.tips.lock();
         for key in keys {
+            tips.entry((key.part, key.item)).or_default().arriving.take_if(|(length, ..)| *length == key.length);
+        }
+        Ok(entries?.into())
+    }
+
+    /// Caches each entry in place of the shorter prefix that it extends.
+    pub fn insert(&self, keys: &[PartCacheKey], entries: &[CacheEntry]) {
+        for (key, entry) in keys.iter().zip(entries) {
+            self.cache.insert(*key, entry.clone());
+        }
+        let mut tips = self.tips.lock();
+        for &key in keys {
             let tip = tips.entry((key.part, key.item)).or_default();
-            tip.arriving.take_if(|(length, ..)| *length == key.length);
-            if entries.is_err() {
-                continue;
-            }
             // Loads can finish out of order. Only the longer of the two prefixes stays in the cache.
             if tip.held.is_some_and(|held| held.length > key.length && self.cache.contains(&held)) {
                 self.cache.remove(&key);
@@ -195,7 +250,6 @@ impl Prefixes {
                 self.cache.remove(&old);
             }
         }
-        Ok(entries?.into())
     }
 }
 
@@ -205,6 +259,7 @@ fn covers(prefix: Option<&Prefix>, want: &PartCacheKey) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::try_join_all;
     use std::ops::Range;
     use std::time::Duration;
 

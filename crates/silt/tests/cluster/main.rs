@@ -70,6 +70,7 @@ mod rollup_queries;
 mod rollup_upkeep;
 mod rollups;
 mod rosters;
+mod round_trips;
 mod saved_rollups;
 mod scans;
 mod schemas;

@@ -36,7 +36,7 @@ pub struct RunAssignment {
 
 impl Request for RunAssignment {
     const METHOD: &'static str = "query.run";
-    const LANE: Lane = Lane::Bulk;
+    const LANE: Lane = Lane::Query;
     type Reply = PageReply;
 }
 

@@ -1,0 +1,183 @@
+//! Keeps the cached rows and tombstones of busy parts nearly current between queries.
+//!
+//! Otherwise a query must first bring all that was written since the last one, which under a heavy stream is megabytes. So once a
+//! query has had to fetch that much, the node *follows* those values: at short intervals it asks, in one call, for whatever
+//! they have gained. That needs no snapshot, since a longer prefix serves every shorter one.
+//!
+//! A value is followed until it stops growing, or queries stop needing it. No answer depends on any of this.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+use silt_core::{ColumnId, Lsn, PartId};
+use silt_delta::{Fetched, Want};
+use silt_host::memory;
+use silt_part::{BLOCK_ROWS, Vector};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::TableReader;
+use super::entry::{CacheEntry, CacheItem, PartCacheKey};
+use super::parts::Part;
+
+const INTERVAL: Duration = Duration::from_millis(25);
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// A value is followed for this long after a query last lacked some of it.
+const INTEREST_LASTS: Duration = Duration::from_secs(5);
+/// A query's call of this many values starts following.
+const LARGE_CALL_VALUES: usize = 1 << 13;
+/// The delta defers writes until it has a batch, so a value that grows slowly gains nothing in this many rounds, and is given up.
+const MAX_IDLE_ROUNDS: u8 = 3;
+/// The most that one value may gain in a round.
+const MAX_STEP: u32 = 1 << 14;
+const MAX_VALUES: usize = 1 << 11;
+
+/// A chunk's column, or without one a part's tombstones.
+pub(super) type GrowingValue<'a> = (&'a Arc<Part>, Option<ColumnId>);
+
+#[derive(Default)]
+pub(super) struct Followed {
+    values: Mutex<BTreeMap<(PartId, Option<ColumnId>), Interest>>,
+    began: Notify,
+}
+
+/// The last query that lacked some of a value.
+struct Interest {
+    part: Arc<Part>,
+    at: Lsn,
+    asked_at: Instant,
+    /// For how many rounds in a row the value has gained nothing.
+    idle_rounds: u8,
+}
+
+/// A followed value, as much of it as is cached.
+struct HeldValue {
+    part: Arc<Part>,
+    key: PartCacheKey,
+    entry: CacheEntry,
+}
+
+impl Followed {
+    /// Notes that a query at this snapshot has fetched so many `values` to extend these.
+    pub fn note<'a>(&self, at: Lsn, values: usize, extended: impl Iterator<Item = GrowingValue<'a>> + Clone) {
+        let mut followed = self.values.lock();
+        if values < LARGE_CALL_VALUES
+            && !extended.clone().any(|(part, column)| followed.contains_key(&(part.id, column)))
+        {
+            return;
+        }
+        if followed.is_empty() {
+            self.began.notify_one();
+        }
+        let asked_at = Instant::now();
+        for (part, column) in extended {
+            if followed.len() < MAX_VALUES || followed.contains_key(&(part.id, column)) {
+                followed.insert((part.id, column), Interest { part: part.clone(), at, asked_at, idle_rounds: 0 });
+            }
+        }
+    }
+}
+
+impl HeldValue {
+    fn column(&self) -> Option<ColumnId> {
+        if let CacheItem::Vector { column, .. } = self.key.item { Some(column) } else { None }
+    }
+
+    fn is_asked_for_with(&self, other: &Self) -> bool {
+        self.column().is_some() && (self.key.part, self.key.length) == (other.key.part, other.key.length)
+    }
+
+    fn longer_by(&self, gained: usize, entry: CacheEntry) -> (PartCacheKey, CacheEntry) {
+        (PartCacheKey { length: self.key.length + gained as u32, ..self.key }, entry)
+    }
+}
+
+impl TableReader {
+    /// Runs until the future is dropped.
+    pub async fn keep_following(&self) -> Infallible {
+        let followed = &self.0.followed;
+        loop {
+            followed.began.notified().await;
+            while !followed.values.lock().is_empty() {
+                sleep(INTERVAL).await;
+                if memory::is_full() || timeout(TIMEOUT, self.follow_once()).await.is_err() {
+                    followed.values.lock().clear();
+                }
+            }
+        }
+    }
+
+    async fn follow_once(&self) {
+        let mut at = Lsn::ZERO;
+        let mut held = Vec::new();
+        self.0.followed.values.lock().retain(|&(id, column), interest| {
+            let item = column.map_or(CacheItem::Tombstones, |column| CacheItem::Vector { block: 0, column });
+            let age = interest.asked_at.elapsed();
+            // Where queries come more often than rounds, they keep the value current themselves.
+            if age >= INTERVAL
+                && let Some((key, entry)) = self.0.prefixes.at_rest(id, item)
+            {
+                at = at.max(interest.at);
+                held.push(HeldValue { part: interest.part.clone(), key, entry });
+            }
+            age < INTEREST_LASTS && interest.idle_rounds < MAX_IDLE_ROUNDS
+        });
+        if held.is_empty() {
+            return;
+        }
+        let wants = held.chunk_by(HeldValue::is_asked_for_with).map(|values| (values[0].part.tablet, want_of(values)));
+        let answers = self.0.delta.growth(&self.latest_catalog(), at, wants.collect()).await;
+        let size_bytes: usize = answers.iter().flatten().map(Fetched::size_bytes).sum();
+        metrics::counter!("silt_scan_followed_bytes_total").increment(size_bytes as u64);
+        let this = self.clone();
+        self.compute(false, move || this.add_growth(&held, answers)).await;
+    }
+
+    fn add_growth(&self, held: &[HeldValue], answers: Vec<Option<Fetched>>) {
+        for (values, answer) in held.chunk_by(HeldValue::is_asked_for_with).zip(answers) {
+            let longer = answer.and_then(|answer| extended(values, answer)).unwrap_or_default();
+            let (keys, entries): (Vec<_>, Vec<_>) = longer.into_iter().unzip();
+            self.0.prefixes.insert(&keys, &entries);
+            let mut followed = self.0.followed.values.lock();
+            for value in values {
+                if let Some(interest) = followed.get_mut(&(value.key.part, value.column())) {
+                    interest.idle_rounds = if keys.is_empty() { interest.idle_rounds + 1 } else { 0 };
+                }
+            }
+        }
+    }
+}
+
+fn want_of(values: &[HeldValue]) -> Want {
+    let PartCacheKey { part, length, .. } = values[0].key;
+    let next = length..length.saturating_add(MAX_STEP);
+    match (part, values.iter().filter_map(HeldValue::column).collect_vec()) {
+        (PartId::Chunk(chunk), columns) if !columns.is_empty() => Want::Rows { chunk, columns, rows: next },
+        _ => Want::Tombstones { part, dead: next },
+    }
+}
+
+/// Returns `None` if the answer makes no sense. A query that needs it will report that.
+fn extended(values: &[HeldValue], answer: Fetched) -> Option<Vec<(PartCacheKey, CacheEntry)>> {
+    match (answer, values) {
+        (Fetched::Tombstones(positions), [value @ HeldValue { part, entry: CacheEntry::Tombstones(before), .. }]) => {
+            // A chunk may have grown since its part was listed.
+            let rows = if let PartId::Chunk(_) = part.id { BLOCK_ROWS } else { part.rows };
+            let longer = before.extended(&positions.iter().map(|position| position.0).collect_vec(), rows).ok()?;
+            Some(vec![value.longer_by(positions.len(), CacheEntry::Tombstones(longer))])
+        }
+        (Fetched::Rows(tails), _) if tails.len() == values.len() => {
+            let extend = |(value, tail): (&HeldValue, bytes::Bytes)| {
+                let CacheEntry::Vector(before) = &value.entry else { return None };
+                let tail = Vector::decode(&tail).ok()?;
+                Some(value.longer_by(tail.len(), CacheEntry::Vector(Arc::new(Vector::concat(&[before, &tail])))))
+            };
+            values.iter().zip(tails).map(extend).collect()
+        }
+        _ => None,
+    }
+}
