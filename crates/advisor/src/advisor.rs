@@ -23,7 +23,7 @@ use silt_scan::leaf::SiltTable;
 use silt_scan::reader::TableReader;
 use tokio::time::{Instant, sleep};
 
-use crate::demand::{DemandKey, Demands, UnmetDemand};
+use crate::demand::{DemandKey, Demands, UnmetDemand, share_beyond_luck};
 use crate::proposals::Proposer;
 use crate::reach::{are_in_one_line, successor};
 use crate::stored::definition_of;
@@ -50,6 +50,7 @@ pub struct Advisor {
     /// For the rollups of views and Silt's own together, on each node and in all.
     node_bytes: u64,
     max_bytes: u64,
+    min_gain_ratio: f64,
     interval: Duration,
     max_idle_time: Duration,
     reader: TableReader,
@@ -82,6 +83,7 @@ impl Advisor {
         Self {
             max_bytes: 0,
             node_bytes: (settings.rollup_bytes as f64 * settings.auto_rollup_ratio) as u64,
+            min_gain_ratio: settings.min_rollup_gain_ratio,
             interval: settings.auto_rollup_interval,
             max_idle_time: settings.max_rollup_idle_time,
             reader,
@@ -246,6 +248,7 @@ impl Advisor {
             let nodes = table.snapshot().catalog().members_with(Role::Query).count().max(1) as u64;
             let has_rollups = !rollups.of_table(key.0).is_empty();
             let Some(upkeep_rate) = self.change_rates.upkeep_rate(key.0, has_rollups, nodes) else { continue };
+            let upkeep_rate = upkeep_rate * self.min_gain_ratio;
             let paid_rate: f64 = served.iter().map(|it| it.paid as f64 / self.seconds_of(it)).sum();
             // The other nodes have most likely paid as much.
             let is_dear = paid(&served) >= table.prune(&[]).await?.live_rows() / nodes && paid_rate > upkeep_rate;
@@ -291,6 +294,6 @@ impl Advisor {
     }
 
     fn seconds_of(&self, demand: &UnmetDemand) -> f64 {
-        demand.first_seen.elapsed().max(self.interval * MIN_INTERVALS).as_secs_f64()
+        demand.first_seen.elapsed().max(self.interval * MIN_INTERVALS).as_secs_f64() / share_beyond_luck(demand.queries)
     }
 }

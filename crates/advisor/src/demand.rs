@@ -89,3 +89,19 @@ impl Demands {
         demand.last_seen = now;
     }
 }
+
+/// The share of a count of queries that is left after one standard deviation. Every node weighs every demand again and again, so some
+/// would otherwise earn a rollup by luck.
+pub(crate) fn share_beyond_luck(queries: u64) -> f64 {
+    1.0 - 1.0 / (queries.max(2) as f64).sqrt()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_queries_count_for_less_than_half_and_many_nearly_in_full() {
+        assert!(share_beyond_luck(1) > 0.0 && share_beyond_luck(3) < 0.5 && share_beyond_luck(1000) > 0.95);
+    }
+}

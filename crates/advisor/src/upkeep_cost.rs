@@ -1,16 +1,14 @@
-//! What one more rollup of a table would cost each query node, in rows scanned a second.
+//! What one more rollup of a table would cost each query node, in rows scanned a second. journal/serving-rollups.md has the measurements.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use silt_core::TableId;
 use silt_core::catalog::Catalog;
 
-/// A row that is born or dies costs each rollup this much on each node, since a busy one is held by them all.
-pub(crate) const CHANGE_COST: f64 = 200.0;
+/// A row that is born or dies costs a rollup's two homes this much together. Any other node has a copy only while that saves it more.
+pub(crate) const CHANGE_COST: f64 = 100.0;
 /// To list such a row, fetch its values and send it costs the cluster this much, once for all of a table's rollups.
-const FEED_COST: f64 = 650.0;
-/// A feed also makes readers wait for it, so it is started only if it would be repaid this many times over.
-const FEED_MARGIN: f64 = 2.0;
+const FEED_COST: f64 = 450.0;
 const RATES_KEPT: usize = 6;
 
 /// The last few measurements of how many rows a second are born or die in each table.
@@ -31,8 +29,8 @@ impl ChangeRates {
     /// A measurement may fall in a pause of the writers. So the highest counts, and one alone does not price a table's first rollup.
     pub fn upkeep_rate(&self, table: TableId, has_rollups: bool, nodes: u64) -> Option<f64> {
         let rates = self.0.get(&table).filter(|rates| has_rollups || rates.len() > 1)?;
-        let feed_cost = if has_rollups { 0.0 } else { FEED_MARGIN * FEED_COST / nodes as f64 };
-        Some(rates.iter().copied().fold(0.0, f64::max) * (CHANGE_COST + feed_cost))
+        let feed_cost = if has_rollups { 0.0 } else { FEED_COST };
+        Some(rates.iter().copied().fold(0.0, f64::max) * (CHANGE_COST + feed_cost) / nodes as f64)
     }
 }
 
@@ -48,9 +46,9 @@ mod tests {
         let mut rates = ChangeRates::default();
         rates.note(TABLE, 0.0);
         assert_eq!(cores(&rates, false), None);
-        rates.note(TABLE, 900_000.0);
+        rates.note(TABLE, 650_000.0);
         rates.note(TABLE, 0.0);
-        assert!(cores(&rates, false) > Some(5.0) && cores(&rates, true) < Some(2.5));
+        assert!((Some(1.0)..Some(1.2)).contains(&cores(&rates, false)) && cores(&rates, true) < Some(0.2));
         (1..RATES_KEPT).for_each(|_| rates.note(TABLE, 0.0));
         assert_eq!(cores(&rates, false), Some(0.0), "a table that stays quiet is cheap");
     }

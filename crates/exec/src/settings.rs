@@ -36,6 +36,8 @@ silt_core::settings! {
         pub auto_rollup_ratio: f64 = 0.5,
         /// How often a query node considers making or dropping such a rollup. A query must have recurred for six times as long.
         pub auto_rollup_interval: Duration = Duration::from_secs(5),
+        /// Such a rollup must save this share of the CPU that its upkeep takes. A lower one spends CPU to shorten queries.
+        pub min_rollup_gain_ratio: f64 = 1.0,
         /// The longest that such a rollup is kept unused. That of a table which changes quickly is dropped sooner.
         pub max_rollup_idle_time: Duration = Duration::from_secs(4 * 24 * 3600),
         /// The longest time between two saves of a rollup whose table is changing. One that is quick to save is saved sooner.
