@@ -29,8 +29,10 @@ pub struct RollupContext {
     /// How many large sums run on a node at once. It is half of its cores, so that builds leave room for queries.
     pub(crate) sums_at_once: usize,
     pub(crate) sum_permits: Semaphore,
-    /// As many threads may be summing or merging the stream. Beyond that, rollups fall behind and are suspended, and writers are not slowed.
+    /// As many threads may be summing the last moment's changes, or merging them.
     pub(crate) stream_permits: Semaphore,
+    /// And as many may be summing longer intervals, at the priority of scans. Beyond that, rollups fall behind and are suspended, and writers are not slowed.
+    pub(crate) backlog_permits: Semaphore,
     /// For saving a rollup, or loading one.
     pub(crate) store_permits: Semaphore,
     pub(crate) past_catalogs: PastCatalogs,
@@ -60,6 +62,7 @@ impl RollupContext {
             sums_at_once,
             sum_permits: Semaphore::new(sums_at_once),
             stream_permits: Semaphore::new(sums_at_once),
+            backlog_permits: Semaphore::new(sums_at_once),
             store_permits: Semaphore::new(TRANSFERS_AT_ONCE),
             past_catalogs: PastCatalogs::default(),
             waiting_readers: Arc::default(),

@@ -10,10 +10,13 @@ use itertools::Itertools;
 use silt_cells::{CellRun, RowChange};
 use silt_core::{ColumnType, Error, Lsn, Result};
 
+use crate::context::RollupContext;
 use crate::feed::{ChangeFeed, ColumnSet, FeedStep};
 use crate::summing::{CellRecipe, ChangeSum};
 
 const BATCH_ROWS: usize = 4096;
+/// More changes than this gather only for a rollup that nobody reads, or that is behind. They give way to writers and to small queries.
+const MAX_URGENT_ROWS: u64 = 1 << 15;
 
 /// How many changed rows a rollup has summed, and how many it has skipped because they left its columns alone.
 #[derive(Clone, Copy, Default)]
@@ -37,6 +40,7 @@ impl StepInterval<'_> {
     /// The runs of its changes, or of their undoing. `schema` has the columns that the rollup reads.
     pub async fn sum(
         &self,
+        context: &RollupContext,
         recipe: &CellRecipe,
         schema: &SchemaRef,
         is_undone: bool,
@@ -48,16 +52,28 @@ impl StepInterval<'_> {
         let died = self.pick(RowChange::Died, read, &mut counts)?;
         let born = self.pick(RowChange::Born, read, &mut counts)?;
         let (taken, added) = if is_undone { (born, died) } else { (died, born) };
-        let mut sum = ChangeSum::new(recipe);
-        for (change, picked) in [(RowChange::Died, taken), (RowChange::Born, added)] {
-            if !picked.is_empty() {
-                let columns = columns.clone();
-                let schema = schema.clone();
-                sum.add(change, stream::iter(picked).map(move |it| decode(&it, &columns, &schema)).boxed()).await?;
+        let recipe = recipe.clone();
+        let schema = schema.clone();
+        let summing = async move {
+            let mut sum = ChangeSum::new(&recipe);
+            for (change, picked) in [(RowChange::Died, taken), (RowChange::Born, added)] {
+                if !picked.is_empty() {
+                    let columns = columns.clone();
+                    let schema = schema.clone();
+                    sum.add(change, stream::iter(picked).map(move |it| decode(&it, &columns, &schema)).boxed()).await?;
+                }
             }
-        }
+            sum.finish()
+        };
+        let runs = if counts.summed <= MAX_URGENT_ROWS {
+            let _permit = context.stream_permits.acquire().await;
+            summing.await?
+        } else {
+            let _permit = context.backlog_permits.acquire().await;
+            context.spawn_large(summing).await?
+        };
         metrics::counter!("silt_rollup_changed_rows_total").increment(counts.summed);
-        Ok((sum.finish()?, counts))
+        Ok((runs, counts))
     }
 
     fn pick(&self, change: RowChange, read: ColumnSet, counts: &mut ChangeCounts) -> Result<Vec<PickedBatch>> {

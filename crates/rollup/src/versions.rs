@@ -195,7 +195,10 @@ impl RollupVersions {
         loop {
             match self.route_to(table) {
                 VersionRoute::Exact(cells) => return Ok(cells),
-                VersionRoute::DetourFrom(version) => return self.detour(version, table).await,
+                // It takes permits, which a reader must not hold while it waits for its role's turn.
+                VersionRoute::DetourFrom(from) => {
+                    return self.context.spawn_small(self.clone().detour(from, table.clone())).await;
+                }
                 VersionRoute::Stopped => return Err(stopped()),
                 VersionRoute::Await { cut, head, is_new } => {
                     if is_new {
@@ -257,10 +260,10 @@ impl RollupVersions {
         let feed = &self.feed();
         let steps = &feed.next_steps(after, table.last_write, table).await?;
         self.wait_for_merger().await;
-        let _permit = self.context.stream_permits.acquire().await;
         let end = table.last_write.min(steps.last().expect("the feed gives at least one step").until);
         let until = self.state.lock().cuts.keys().next().map_or(end, |&first| first.min(end));
-        let (runs, counts) = StepInterval { feed, steps, after, until }.sum(&self.recipe, &self.schema, false).await?;
+        let (runs, counts) =
+            StepInterval { feed, steps, after, until }.sum(&self.context, &self.recipe, &self.schema, false).await?;
         self.feeds.sweep();
 
         let mut state = self.state.lock();
@@ -291,7 +294,7 @@ impl RollupVersions {
         }
     }
 
-    fn detour<'a>(&'a self, from: Version, table: &'a TableAt) -> BoxFuture<'a, Result<Arc<RollupCells>>> {
+    fn detour(self: Arc<Self>, from: Version, table: TableAt) -> BoxFuture<'static, Result<Arc<RollupCells>>> {
         Box::pin(async move {
             metrics::counter!("silt_rollup_detours_total").increment(1);
             let is_backwards = table.lsn < from.since;
@@ -310,7 +313,7 @@ impl RollupVersions {
                 let steps = &feed.next_steps(after, until, &later).await?;
                 let end = until.min(steps.last().expect("the feed gives at least one step").until);
                 let interval = StepInterval { feed, steps, after, until: end };
-                let (runs, counts) = interval.sum(&self.recipe, &self.schema, is_backwards).await?;
+                let (runs, counts) = interval.sum(&self.context, &self.recipe, &self.schema, is_backwards).await?;
                 runs.into_iter().for_each(|run| changes.push(run));
                 merge_due(&mut changes).await?;
                 self.feeds.sweep();

@@ -19,6 +19,7 @@ mod pairing;
 mod rows;
 mod step;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
@@ -104,7 +105,8 @@ pub(crate) struct PullSteps {
 
 impl Request for PullSteps {
     const METHOD: &'static str = "rollup.pull";
-    const LANE: Lane = Lane::Bulk;
+    /// Like the log's entries, steps are large but frequent, so they are worth a lasting stream.
+    const LANE: Lane = Lane::Entries;
     type Reply = Vec<SentStep>;
 }
 
@@ -259,6 +261,8 @@ impl FeedState {
 struct StepLoad {
     asked_until: Lsn,
     began: Instant,
+    /// It is known once the load has ended.
+    size_bytes: OnceCell<u64>,
     steps: Flight<Arc<[Arc<FeedStep>]>>,
 }
 
@@ -269,7 +273,8 @@ impl StepLoad {
     }
 
     fn size_bytes(&self) -> u64 {
-        self.steps.peek().into_iter().flatten().flat_map(|steps| steps.iter()).map(|step| step.size_bytes).sum()
+        let Some(Ok(steps)) = self.steps.peek() else { return 0 };
+        *self.size_bytes.get_or_init(|| steps.iter().map(|step| step.size_bytes).sum())
     }
 }
 
@@ -345,7 +350,10 @@ impl ChangeFeed {
             None => (until, at),
         };
         let steps = Flight::new(self.context.accounted(self.clone().load(after, until, at.clone())));
-        state.loads.insert(after, StepLoad { asked_until: until, began: Instant::now(), steps: steps.clone() });
+        state.loads.insert(
+            after,
+            StepLoad { asked_until: until, began: Instant::now(), size_bytes: OnceCell::new(), steps: steps.clone() },
+        );
         steps
     }
 
