@@ -13,6 +13,7 @@ answer comes within 3 s. A *local* query reads a table that every node caches wh
 
 import argparse
 import asyncio
+import contextlib
 import dataclasses
 import os
 import pathlib
@@ -199,7 +200,8 @@ async def drive(cluster, runs):
     async def keep_rewriting():
         while True:
             low = random.randrange(ROWS - 500)
-            await clients.execute(first, rewrite(low, low + 499))
+            with contextlib.suppress(psycopg.errors.InsufficientResources):
+                await clients.execute(first, rewrite(low, low + 499))
             await asyncio.sleep(0.25)
 
     columns = "k BIGINT PRIMARY KEY, g INT"
