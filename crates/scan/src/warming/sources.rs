@@ -104,10 +104,12 @@ impl<'a> Fetcher<'a> {
         let peer_lane = async || {
             while let Some((run, refusals)) = next() {
                 let loan = self.run_from_peers(&run).await;
+                // This locks the queue too.
+                let may_use_store = !is_in_head_start();
                 let kept = match &mut *queue.lock() {
                     _ if loan == Loan::Copied => continue,
                     _ if loan == Loan::Lacking => Some(run),
-                    queue if !is_in_head_start() && (queue.is_empty() || refusals >= MAX_REFUSALS) => Some(run),
+                    queue if may_use_store && (queue.is_empty() || refusals >= MAX_REFUSALS) => Some(run),
                     queue => {
                         queue.insert(queue.len().min(PLACES_LOST), (run, refusals + 1));
                         None

@@ -265,3 +265,16 @@ async fn a_fleet_with_one_copy_in_memory_rides_out_the_loss_of_a_node_and_its_di
     assert!(cluster.metric("query-3", "silt_cache_share_bytes").await > 1e6);
     assert_eq!(rows(&cluster.client(2).await, report).await, expected);
 }
+
+#[tokio::test]
+async fn joiners_whose_lender_is_busy_turn_to_the_store() {
+    let options = ["--query-nodes=1", "--set=engine.warming.max_lent_bytes_per_second=100000"];
+    let (cluster, client) = with_events(&options).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    make_hot(&cluster, &client, &report_since(0)).await;
+    cluster.scale(3).await;
+    for node in ["query-2", "query-3"] {
+        assert!(cluster.metric(node, "silt_scan_store_bytes_total").await > 1e6);
+        assert!(cluster.metric(node, "silt_cache_share_bytes").await > 1e6);
+    }
+}
