@@ -72,18 +72,18 @@ async fn a_busy_table_is_followed_between_queries_and_old_snapshots_stay_exact()
     let read = "SELECT s, count(*), sum(n) FROM t GROUP BY s";
     let expected = |round: u32| [format!("r{round}|5000|{}", 5000 * round)];
     rows(&writer, &write(0)).await;
-    let mut round = 0;
-    eventually("some following", async || {
+    for round in 0..3 {
+        let followed = async || cluster.metric("query-1", "silt_scan_followed_bytes_total").await;
+        let before = followed().await;
         rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM t").await;
-        let next = write(round + 1);
-        let (seen, _) = tokio::join!(rows(&client, read), rows(&writer, &next));
-        assert!(seen == expected(round) || seen == expected(round + 1), "{seen:?}");
+        rows(&writer, &write(2 * round + 1)).await;
+        // This makes the delta apply the write, and reads no column.
         rows(&writer, "SELECT count(*) FROM t").await;
-        let followed = cluster.metric("query-1", "silt_scan_followed_bytes_total").await;
-        assert_eq!(rows(&old, read).await, expected(round));
+        assert_eq!(rows(&old, read).await, expected(2 * round));
+        eventually("some following", async || (followed().await > before).then_some(())).await;
+        assert_eq!(rows(&old, read).await, expected(2 * round));
         rows(&old, "COMMIT").await;
-        round += 1;
-        (round > 30 && followed > 0.0).then_some(())
-    })
-    .await;
+        assert_eq!(rows(&client, read).await, expected(2 * round + 1));
+        rows(&writer, &write(2 * round + 2)).await;
+    }
 }
