@@ -71,6 +71,8 @@ pub struct BlockTotals {
     cells: usize,
     lanes: usize,
     row_cells: Vec<u32>,
+    /// What each row of a strip gives to its word.
+    row_values: Vec<u64>,
     spare: Vec<Vec<u32>>,
 }
 
@@ -117,13 +119,14 @@ impl BlockTotals {
         }
         for (measure, (.., words)) in measures.iter().zip(&mut self.totals) {
             let shift = strip.evaluate(measure.term, &mut buffer, &mut self.spare).wrapping_sub(measure.least as u32);
-            let values = &buffer[..strip.rows];
-            let offset = |value: u32| u64::from(value.wrapping_add(shift));
-            let cells = &self.row_cells[..];
+            let count = u64::from(measure.reduction == Reduction::Sum) << SUM_BITS;
+            self.row_values.resize(STRIP_ROWS + 64, 0);
+            let (cells, room) = (&self.row_cells[..], &mut self.row_values[..strip.rows]);
+            let values = buffer[..strip.rows].iter().map(|value| u64::from(value.wrapping_add(shift)) | count);
             match measure.reduction {
-                Reduction::Sum => reduce(words, cells, values, |sum, it| sum.wrapping_add(offset(it) | 1 << SUM_BITS)),
-                Reduction::Min => reduce(words, cells, values, |min, it| min.min(offset(it))),
-                Reduction::Max => reduce(words, cells, values, |max, it| max.max(offset(it))),
+                Reduction::Sum => reduce(words, cells, values, room, u64::wrapping_add),
+                Reduction::Min => reduce(words, cells, values, room, u64::min),
+                Reduction::Max => reduce(words, cells, values, room, u64::max),
             }
         }
         self.spare.push(buffer);
@@ -190,12 +193,18 @@ fn take_buffer(spare: &mut Vec<Vec<u32>>) -> Vec<u32> {
     spare.pop().unwrap_or_else(|| vec![0; STRIP_ROWS + 64 + PACKING_SLACK])
 }
 
-/// `words` has a length that is a power of two. If that is one, `cells` is not used.
+/// `words` has a length that is a power of two. If that is one, `cells` is not used. `room` has a place for each value.
 #[inline(always)]
-fn reduce(words: &mut [u64], cells: &[u32], values: &[u32], by: impl Fn(u64, u32) -> u64) {
+fn reduce(
+    words: &mut [u64],
+    cells: &[u32],
+    values: impl Iterator<Item = u64>,
+    room: &mut [u64],
+    by: impl Fn(u64, u64) -> u64,
+) {
     if let [only] = words {
         let mut total = *only;
-        for &value in values {
+        for value in values {
             total = by(total, value);
         }
         *only = total;
@@ -203,9 +212,23 @@ fn reduce(words: &mut [u64], cells: &[u32], values: &[u32], by: impl Fn(u64, u32
     }
     // The mask changes no cell. It only shows the compiler that none needs checking.
     let Some(last) = words.len().checked_sub(1) else { return };
-    for (&cell, &value) in cells.iter().zip(values) {
+    let mut add = |cell: u32, value: u64| {
         let word = &mut words[cell as usize & last];
         *word = by(*word, value);
+    };
+    // Values are widened many at a time, and then added in a loop that the compiler would not unroll by itself.
+    for (place, value) in room.iter_mut().zip(values) {
+        *place = value;
+    }
+    let (cells, last_cells) = cells[..room.len()].as_chunks::<8>();
+    let (values, last_values) = room.as_chunks::<8>();
+    for (cells, values) in cells.iter().zip(values) {
+        for (&cell, &value) in cells.iter().zip(values) {
+            add(cell, value);
+        }
+    }
+    for (&cell, &value) in last_cells.iter().zip(last_values) {
+        add(cell, value);
     }
 }
 
