@@ -63,8 +63,12 @@ async fn a_delete_by_its_key_alone_fetches_no_row() {
     let cluster = Cluster::start().await;
     let mut wire = Wire::connect(cluster.port).await;
     let fetches = async || {
-        let calls = "silt_rpc_calls_total{method=\"delta.fetch\"}";
-        cluster.metric("delta-1", calls).await + cluster.metric("delta-2", calls).await
+        let mut total = 0.0;
+        for method in ["fetch", "tails"] {
+            let calls = format!("silt_rpc_calls_total{{method=\"delta.{method}\"}}");
+            total += cluster.metric("delta-1", &calls).await + cluster.metric("delta-2", &calls).await;
+        }
+        total
     };
     wire.ask("ALTER SYSTEM SET folding = off").await;
     wire.ask(
