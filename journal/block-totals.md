@@ -51,14 +51,31 @@ processor's cache. The searches now compare with each hour's start, and take the
 `latest` now reads the newest chunks first, so that its threshold rules out the older ones. It went from 5.0 ms to 3.8, together with the fixed costs.
 `one_player` seldom can stop early: most players have fewer orders in a week than its limit, so every row must be tested.
 
-## AVX-512 gained nothing
+## Widening first
 
-Packing the wanted codes was 9% of the scanning threads' time, and with AVX-512 one instruction packs sixteen. That was tried, with the other loops compiled for AVX-512 too, and dropped.
-These are milliseconds of CPU for 8 million rows, from three alternating runs on a busy machine.
+In a query of 200 groups, the loop that adds each row to its cell was a quarter of the CPU. For each row it also shifted the value, widened it and added the count, and the compiler had not unrolled it.
+Now a strip's values are widened together, and the loop takes eight rows a turn. These are nanoseconds a row for those steps alone, with skewed groups, from three alternating runs on a busy machine.
+No whole query was timed.
+
+| groups | before | after |
+|---|---|---|
+| 1 | 0.09, 0.09, 0.09 | 0.10, 0.09, 0.09 |
+| 6 | 1.13, 0.97, 0.77 | 0.75, 0.50, 0.52 |
+| 200 | 0.83, 0.71, 0.72 | 0.47, 0.40, 0.48 |
+| 2,000 | 1.08, 1.07, 1.07 | 0.69, 0.56, 0.55 |
+
+Widening first made one group slower (0.14), so that case does not. Eight lanes in place of four helped only at six groups. Loading four cells before storing any gained less than unrolling.
+
+## AVX-512
+
+With AVX-512, one instruction packs sixteen wanted codes. That was tried, with the other loops compiled for it too. It was dropped, because it gained up to 15% on some queries and lost 10% on another.
+These are milliseconds of CPU for 8 million rows, measured in the same way.
 
 | | AVX2 | AVX-512 |
 |---|---|---|
-| A sum of a sixth of the rows | 5.9, 6.1, 6.4 | 6.2, 6.4, 5.9 |
-| Five sixths in 200 groups | 19.3, 19.2, 19.2 | 18.0, 20.0, 18.7 |
-| Two filters and seven groups | 15.0, 15.2, 14.5 | 15.6, 15.1, 12.6 |
-| A count of one rare value | 3.2, 2.8, 3.2 | 3.4, 2.8, 3.0 |
+| A sum of a sixth of the rows | 7.2, 7.2, 7.2 | 5.7, 6.5, 6.3 |
+| Five sixths in 200 groups | 22.4, 19.7, 19.2 | 19.3, 19.5, 18.9 |
+| Two filters and seven groups | 13.7, 13.1, 14.0 | 15.6, 13.7, 15.4 |
+| A count of one rare value | 4.5, 4.2, 4.2 | 3.9, 3.5, 4.1 |
+
+A first comparison showed no difference at all. A profile then showed that its switch had not worked, and both sides had used AVX-512.
