@@ -16,10 +16,12 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::Catalog;
 use silt_core::change::Batch;
 use silt_core::change_columns::ColumnLayout;
-use silt_core::{Error, Result, SchemaVersion, TableId};
+use silt_core::envelope::Format;
+use silt_core::{Error, Result, SchemaVersion, TableId, varint};
 
 use crate::compression::{Compression, compress_blocks, decompress, plain_size};
 
+const DIRECTORY: Format = Format { name: "the directory of a body", magic: *b"SBDY" };
 const BY_COLUMN: u8 = 1;
 /// With fewer changes to a table, making a code for each of its columns takes longer than all the rest.
 const MIN_CHANGES: usize = 256;
@@ -65,9 +67,10 @@ fn parts(batches: &[Batch], catalog: &Catalog, min_changes: usize) -> Option<Vec
     };
     let others = batches.iter().zip(&directory.batches).filter(|(_, table)| table.is_none());
     let others = Vec::from_iter(others.map(|(batch, _)| &batch.changes[..])).concat();
-    let directory = postcard::to_io(&directory, Vec::new()).expect("writing to memory cannot fail");
+    let mut front = Vec::new();
+    varint::put_bytes(&mut front, &DIRECTORY.encode(&directory));
     let streams = tables.into_iter().flat_map(|(_, streams)| streams);
-    Some([directory].into_iter().chain(streams).chain([others]).collect())
+    Some([front].into_iter().chain(streams).chain([others]).collect())
 }
 
 fn split(
@@ -91,7 +94,8 @@ pub(crate) fn unpack(body: &[u8], sizes_bytes: &[usize]) -> Result<Bytes> {
 }
 
 fn join(plain: &[u8], sizes_bytes: &[usize]) -> Option<Bytes> {
-    let (BodyDirectory { tables, batches }, mut rest) = postcard::take_from_bytes(plain).ok()?;
+    let mut rest = plain;
+    let BodyDirectory { tables, batches } = DIRECTORY.decode(varint::take_bytes(&mut rest).ok()?).ok()?;
     if batches.len() != sizes_bytes.len() || rest.len() != sizes_bytes.iter().sum::<usize>() {
         return None;
     }
@@ -179,6 +183,7 @@ mod tests {
             let changes = Bytes::from_iter(batches.into_iter().flat_map(|batch| batch.changes));
             let decode = move |plain: &[u8]| join(plain, &sizes).ok_or_else(|| Error::corrupt("a body"));
             silt_formats::Record::stored("log-body")
+                .envelope::<BodyDirectory>(DIRECTORY)
                 .constant("tag", BY_COLUMN)
                 .sample("columns", changes, plain, decode)
                 .check();

@@ -7,8 +7,6 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use silt_core::{Error, Result};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::{ZSTD_e_continue, ZSTD_e_end, ZSTD_e_flush};
@@ -68,15 +66,6 @@ pub(crate) fn compress_blocks(parts: &[Vec<u8>], out: &mut Vec<u8>) {
             assert!(input.pos() == part.len() && (ending != ZSTD_e_end || unwritten_bytes == 0), "there was room");
         }
     });
-}
-
-/// Encodes and compresses a value that is sent, and never stored.
-pub(crate) fn pack(value: &impl Serialize) -> Bytes {
-    Compression::Zstd.compress(&postcard::to_io(value, Vec::new()).expect("writing to memory cannot fail"))
-}
-
-pub(crate) fn unpack<T: DeserializeOwned>(packed: &[u8]) -> Result<T> {
-    postcard::from_bytes(&decompress(packed, plain_size(packed)?)?).map_err(Error::corrupt)
 }
 
 /// The size that a Zstandard frame says it will have when it is decompressed.

@@ -5,10 +5,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Edit;
 use silt_core::change::Batch;
+use silt_core::envelope::Format;
 use silt_core::{Lsn, Result, TableId, UnixMillis};
 
 use crate::StagingId;
-use crate::compression::{pack, unpack};
+use crate::compression::{Compression, decompress, plain_size};
+
+pub(crate) const FILTERED_PAGE: Format = Format { name: "a filtered page of the feed", magic: *b"SFED" };
 
 /// One entry. A snapshot at `lsn` sees all of its steps.
 ///
@@ -41,7 +44,7 @@ pub(crate) struct PackedRecords(Bytes);
 
 impl PackedRecords {
     pub fn pack(records: &[Record]) -> Self {
-        Self(pack(&records))
+        Self(Compression::Zstd.compress(&FILTERED_PAGE.encode(&records)))
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -49,7 +52,7 @@ impl PackedRecords {
     }
 
     pub fn unpack(&self) -> Result<Vec<Record>> {
-        unpack(&self.0)
+        FILTERED_PAGE.decode(&decompress(&self.0, plain_size(&self.0)?)?)
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::{Error, Lsn, Result, TableId, TabletId};
 
-use crate::compression::{pack, unpack};
+use crate::compression::{Compression, decompress, plain_size};
 
 /// An MVCC snapshot: one LSN for all tables, with the catalog as of that LSN. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -112,7 +112,7 @@ pub(crate) struct PackedSnapshot(Bytes);
 impl PackedSnapshot {
     /// The update must have the whole catalog.
     pub fn pack(whole: &SnapshotUpdate) -> Self {
-        Self(pack(whole))
+        Self(Compression::Zstd.compress(&postcard::to_io(whole, Vec::new()).expect("writing to memory cannot fail")))
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -120,7 +120,8 @@ impl PackedSnapshot {
     }
 
     pub fn unpack(&self) -> Result<Snapshot> {
-        let SnapshotUpdate { lsn, catalog, last_writes } = unpack(&self.0)?;
+        let plain = decompress(&self.0, plain_size(&self.0)?)?;
+        let SnapshotUpdate { lsn, catalog, last_writes } = postcard::from_bytes(&plain).map_err(Error::corrupt)?;
         let CatalogUpdate::Whole(catalog) = catalog else { return Err(Error::corrupt("a snapshot has no catalog")) };
         Ok(Snapshot::new(lsn, catalog, last_writes.unpack(lsn)))
     }
@@ -136,7 +137,6 @@ pub(crate) enum CatalogUpdate {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::compression::{Compression, decompress, plain_size};
 
     /// The two maps share all the nodes that the changes leave alone, and the comparison skips those.
     #[test]

@@ -34,6 +34,7 @@ fn origin() {
 #[test]
 fn log_messages() {
     let record = Record::sent("log")
+        .envelope::<Vec<crate::Record>>(crate::record::FILTERED_PAGE)
         .request::<FoldEverything>()
         .request::<RenewLease>()
         .request::<WarmOutput>()
