@@ -22,8 +22,6 @@ pub use file::{
 };
 pub use prefetch::{prefetch, prefetch_ahead, prefetch_at};
 pub use vector::{Bounds, Vector, VectorBuilder, arrow_type};
-#[cfg(target_arch = "x86_64")]
-pub use widest::has_avx512;
 pub use widest::widest;
 
 /// A row's place in its block fits 16 bits, and so does a dictionary code.

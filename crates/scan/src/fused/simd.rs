@@ -6,16 +6,15 @@ use silt_part::vector::Code;
 pub use silt_part::widest;
 
 /// How many more places than rows [`pack`] needs.
-pub const PACKING_SLACK: usize = 80;
+pub const PACKING_SLACK: usize = 72;
 
 /// Puts the low 32 bits of each code whose bit is set in `words` side by side, at the start of `out`.
 pub fn pack<C: Code>(codes: &[C], words: &[u64], out: &mut [u32]) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
         let whole = words.len().min(codes.len() / 64);
-        let pack_words = if silt_part::has_avx512() { pack_by_sixteens } else { pack_by_eights };
         // SAFETY: the processor has just said that it has those.
-        let packed = unsafe { pack_words(codes.as_chunks().0, words, out) };
+        let packed = unsafe { pack_by_eights(codes.as_chunks().0, words, out) };
         return pack_singly(&codes[whole * 64..], &words[whole..], &mut out[packed..]);
     }
     pack_singly(codes, words, out);
@@ -61,37 +60,6 @@ fn pack_by_eights<C: Code>(codes: &[[C; 64]], words: &[u64], out: &mut [u32]) ->
                 _mm256_storeu_si256(places.as_mut_ptr().cast(), _mm256_permutevar8x32_epi32(wide, order));
             }
             next += byte.count_ones() as usize;
-        }
-        packed += next;
-    }
-    packed
-}
-
-/// As [`pack_by_eights`].
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512f,popcnt")]
-fn pack_by_sixteens<C: Code>(codes: &[[C; 64]], words: &[u64], out: &mut [u32]) -> usize {
-    use std::arch::x86_64::{_mm512_loadu_si512, _mm512_maskz_compress_epi32, _mm512_storeu_si512};
-    let mut packed = 0;
-    for (&word, codes) in words.iter().zip(codes) {
-        for row in (0..64).step_by(64 / size_of::<C>()) {
-            silt_part::prefetch_ahead(codes, row);
-        }
-        let places = &mut out[packed..packed + PACKING_SLACK];
-        let mut next = 0;
-        for (index, sixteen) in codes.as_chunks::<16>().0.iter().enumerate() {
-            let bits = (word >> (16 * index)) as u16;
-            let mut wide = [0; 16];
-            for (wide, code) in wide.iter_mut().zip(sixteen) {
-                *wide = code.wide() as u32;
-            }
-            let places = &mut places[next % 64..][..16];
-            // SAFETY: each of the two has sixteen integers of 32 bits, and need not be aligned.
-            unsafe {
-                let wanted = _mm512_maskz_compress_epi32(bits, _mm512_loadu_si512(wide.as_ptr().cast()));
-                _mm512_storeu_si512(places.as_mut_ptr().cast(), wanted);
-            }
-            next += bits.count_ones() as usize;
         }
         packed += next;
     }
@@ -144,14 +112,6 @@ mod tests {
             let word = |bits: &[bool]| bits.iter().rev().fold(0, |word, &bit| word << 1 | u64::from(bit));
             let words = Vec::from_iter(wanted.chunks(64).map(word));
             let expected = Vec::from_iter(codes.iter().zip(&wanted).filter(|row| *row.1).map(|row| *row.0 as u32));
-            #[cfg(target_arch = "x86_64")]
-            if silt_part::has_avx512() {
-                let mut out = vec![0; expected.len() + PACKING_SLACK];
-                // SAFETY: every processor with AVX-512 has AVX2.
-                let packed = unsafe { pack_by_eights(codes.as_chunks().0, &words, &mut out) };
-                proptest::prop_assert_eq!(packed, wanted[..wanted.len() / 64 * 64].iter().filter(|it| **it).count());
-                proptest::prop_assert_eq!(&out[..packed], &expected[..packed]);
-            }
             for pack in [pack, pack_singly] {
                 let mut out = vec![0; expected.len() + PACKING_SLACK];
                 pack(&codes, &words, &mut out);
