@@ -68,7 +68,7 @@ Widening first made one group slower (0.14), so that case does not. Eight lanes 
 
 ## AVX-512
 
-With AVX-512, one instruction packs sixteen wanted codes. That was tried, with the other loops compiled for it too. It was dropped, because it gained up to 15% on some queries and lost 10% on another.
+With AVX-512, one instruction packs sixteen wanted codes. That was tried, with the other loops compiled for it too. It was dropped, because it gained up to 15% on some queries and lost 10% on another. Its code is in the commit "Scan with AVX-512 where the processor has it".
 These are milliseconds of CPU for 8 million rows, measured in the same way.
 
 | | AVX2 | AVX-512 |
