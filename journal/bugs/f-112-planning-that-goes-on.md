@@ -12,8 +12,18 @@
 **Fix, in part.** Each operator is now a stop point while the plan is built, and so is each node while the types of texts are found. That mends the first line.
 A `SELECT` with over 500 different windows, 5,000 different aggregates, or 1,664 wildcards or sort keys is refused with `54001`, unless it is in a stored view. That mends the second and third, and is the cost.
 
-**Still open.** A `SELECT` just below those limits takes up to a minute or so, and a query may have many. Lower limits would refuse queries that are answered now. Deep arrays have no limit.
-Nor have the calls over one window, whose work can be cubic too: 100 calls of `max`, each of its own column, took 0.8 seconds, and 200 took 5.8. At that rate, 1,600 would take most of an hour.
+**A second part.** Profiles put the time in `columnized_output_exprs` for many windows, and in `window_equivalence_properties` for many aggregates of whole partitions.
+These are the most seconds of CPU that followed a cancel, at two or three moments of each query, on a busy machine:
+
+| query | after the cancel | now |
+|---|---|---|
+| 200, 300 and 500 windows, beside 1,600 other items | 1.2, 2.9 and 10 | Over 300 are refused. Even 200 take over 40 seconds to plan. |
+| 300 and 600 calls of `max` over one partition | 15, and over 25 | Over 200 are refused. Those take 6 to 8 seconds in all. |
+
+Stop points between the physical optimiser's rules were tried, and gained nothing: 14.0 seconds without them and 15.5 with, since the time is within one call. They were taken out again.
+The pool has one more thread, which only `silt` may use, so that it can always plan a `pg_cancel_backend`.
+
+**Still open.** A `SELECT` just below the limits still keeps its thread for those seconds. Deep arrays have no limit.
 These end in time, and stay within memory. DataFusion's walks all pass through the crate `recursive`, so a patched copy
 of that with a stop point would mend most at once. That has not been tried.
 

@@ -77,6 +77,9 @@ def planning_hundreds_of_windows_stops():
 def planning_hundreds_of_calls_over_one_window_stops():
     wide = f"SELECT id, {listed('id + # AS c#', 600)} FROM secrets"
     assert_stops(f"SELECT {listed('max(c#) OVER (PARTITION BY word)', 600)} FROM ({wide}) t JOIN secrets USING (id)")
+    with Guarded() as cluster:
+        for calls in (listed("max(id + #) OVER (PARTITION BY word)", 60), listed("lag(id, #) OVER (PARTITION BY word ORDER BY id)", 250)):
+            assert len(outcome(cluster.admin, f"SELECT {calls} FROM secrets")) == 1, f"this is refused: {calls[:50]}"
 
 
 @case

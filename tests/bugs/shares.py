@@ -95,8 +95,9 @@ def idle_cursors_of_one_role_leave_memory_for_the_queries_of_others():
 
 def slow_to_plan():
     """It takes many minutes."""
-    wide = f"SELECT id, {listed('id + # AS c#', 1000)} FROM secrets"
-    return f"SELECT {listed('max(c#) OVER (PARTITION BY word)', 1000)} FROM ({wide}) t JOIN secrets USING (id)"
+    wide = f"SELECT id, {listed('id + # AS c#', 200)} FROM secrets"
+    one = f"SELECT {listed('max(c#) OVER (PARTITION BY word)', 200)} FROM ({wide}) t JOIN secrets USING (id)"
+    return " UNION ALL ".join([one] * 40)
 
 
 def assert_served_beside_slow_planning(*roles):

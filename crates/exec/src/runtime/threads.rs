@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::ready;
+use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use datafusion::arrow::array::RecordBatch;
@@ -31,7 +31,7 @@ use silt_host::{Cores, ThreadPriority, memory};
 use silt_sql::error::from_join;
 use silt_sql::{cancel, scratch};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::sync::PollSemaphore;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -56,6 +56,8 @@ pub struct Threads {
     small: ThreadPool,
     /// How many more threads of that pool each role may use.
     turns: Mutex<BTreeMap<RoleId, Arc<Semaphore>>>,
+    /// The same for all those roles together. It leaves `silt` a thread, on which to cancel their queries.
+    shared_turns: Arc<Semaphore>,
     large: ThreadPool,
     demoted: ThreadPool,
     ledger: Arc<CpuLedger>,
@@ -70,7 +72,7 @@ impl Threads {
         // It fails only if another engine in this process has set the same tracer.
         set_join_set_tracer(&Inherit).ok();
         let count = settings.thread_count()?;
-        let small = ThreadPool::start("small-query", count + 1, cores, || {})?;
+        let small = ThreadPool::start("small-query", count + 2, cores, || {})?;
         let large = ThreadPool::start("large-query", count, cores, || ThreadPriority::Scan.adopt())?;
         let demoted = ThreadPool::start("demoted-query", count, cores, || {
             ThreadPriority::Background.adopt();
@@ -84,8 +86,19 @@ impl Threads {
         };
         let admission = QueryAdmission::new(ledger.clone(), count, settings.max_queue_wait);
         let queue = Arc::new(Mutex::new(QueueLength::new(Instant::now())));
-        let turns = Mutex::default();
-        Ok(Self { count, small, turns, large, demoted, ledger, admission, queue, running: Arc::default() })
+        let (turns, shared_turns) = (Mutex::default(), Arc::new(Semaphore::new(count + 1)));
+        Ok(Self {
+            count,
+            small,
+            turns,
+            shared_turns,
+            large,
+            demoted,
+            ledger,
+            admission,
+            queue,
+            running: Arc::default(),
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -114,12 +127,12 @@ impl Threads {
         role: RoleId,
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        let mut turns = self.turns_of(role).map(PollSemaphore::new);
+        let mut turns = self.turns_of(role).map(|own| ThreadTurns::new(own, self.shared_turns.clone()));
         self.spawn(&self.small, Instant::now(), async move {
             let mut work = pin!(work);
             poll_fn(|context| {
                 // A turn lasts for one poll, so work that waits for anything holds none.
-                let _turn = if let Some(turns) = &mut turns { ready!(turns.poll_acquire(context)) } else { None };
+                let _turn = if let Some(turns) = &mut turns { Some(ready!(turns.poll_take(context))) } else { None };
                 work.as_mut().poll(context)
             })
             .await
@@ -212,6 +225,26 @@ impl JoinSetTracer for Inherit {
 
     fn trace_block(&self, work: Box<dyn FnOnce() -> Erased + Send>) -> Box<dyn FnOnce() -> Erased + Send> {
         work
+    }
+}
+
+/// One task's place in the queues for its role's threads, and then for those of all roles.
+struct ThreadTurns {
+    own: PollSemaphore,
+    shared: PollSemaphore,
+    own_turn: Option<OwnedSemaphorePermit>,
+}
+
+impl ThreadTurns {
+    fn new(own: Arc<Semaphore>, shared: Arc<Semaphore>) -> Self {
+        Self { own: PollSemaphore::new(own), shared: PollSemaphore::new(shared), own_turn: None }
+    }
+
+    fn poll_take(&mut self, context: &mut Context<'_>) -> Poll<[Option<OwnedSemaphorePermit>; 2]> {
+        if self.own_turn.is_none() {
+            self.own_turn = ready!(self.own.poll_acquire(context));
+        }
+        self.shared.poll_acquire(context).map(|shared_turn| [self.own_turn.take(), shared_turn])
     }
 }
 

@@ -181,6 +181,7 @@ pub(crate) fn stoppable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 
 pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::common::Result<LogicalPlan> {
     growth::check_subqueries(&plan)?;
+    growth::check_windows(&plan)?;
     stoppable(|| Ok(state.optimizer().optimize(plan, state, |_, _| {}).and_then(short_circuits::apply)))
         .map_err(to_datafusion)?
 }

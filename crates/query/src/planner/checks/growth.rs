@@ -34,6 +34,8 @@ const MAX_ADDED_NODES: u64 = 50;
 const MAX_MOVED_NODES: u64 = 500;
 /// DataFusion checks this many nodes of a plan in about a minute.
 const MAX_CHECKED_NODES: u64 = 1 << 28;
+/// This many take about five seconds.
+const MAX_PARTITION_CALLS: usize = 200;
 
 /// Refuses a plan whose expressions would grow too much.
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
@@ -166,6 +168,26 @@ fn weight_of(expr: &ast::Expr) -> u64 {
 /// twice for each one that encloses it, and cannot be stopped meanwhile.
 pub(crate) fn check_subqueries(plan: &LogicalPlan) -> Result<()> {
     if checked_nodes(plan)? > MAX_CHECKED_NODES { Err(to_datafusion(too_complex())) } else { Ok(()) }
+}
+
+/// Refuses a window with too many aggregates of whole partitions. DataFusion takes each for one more order of the rows, and compares
+/// all those with each other whenever it adds one. It cannot be stopped meanwhile.
+pub(crate) fn check_windows(plan: &LogicalPlan) -> Result<()> {
+    let is_of_partition = |call: &&Expr| {
+        let call = if let Expr::Alias(named) = call { &*named.expr } else { *call };
+        let Expr::WindowFunction(call) = call else { return false };
+        let (partition, frame) = (&call.params.partition_by, &call.params.window_frame);
+        !partition.is_empty() && frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded()
+    };
+    let checked = plan.apply_throughout(|node| match node {
+        LogicalPlan::Window(window)
+            if window.window_expr.iter().filter(is_of_partition).count() > MAX_PARTITION_CALLS =>
+        {
+            Err(to_datafusion(too_complex()))
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    });
+    checked.map(drop)
 }
 
 fn checked_nodes(plan: &LogicalPlan) -> Result<u64> {

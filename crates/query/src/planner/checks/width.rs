@@ -1,7 +1,7 @@
 //! Queries that have too much side by side.
 //!
 //! DataFusion's planning is cubic in the windows of one `SELECT`, and quadratic in its aggregates, wildcards and sort keys. It cannot
-//! be stopped meanwhile. Each limit here is at twenty seconds or more of that.
+//! be stopped meanwhile. A query at any limit here takes ten seconds or more to plan.
 
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -17,7 +17,7 @@ use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{last_name, outcome};
 
 /// Windows that differ only in their frames count as one.
-const MAX_WINDOWS: usize = 500;
+const MAX_WINDOWS: usize = 300;
 /// Equal calls count as one.
 const MAX_AGGREGATES: usize = 5_000;
 /// PostgreSQL has no more results and sort keys than this in a query.
