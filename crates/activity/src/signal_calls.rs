@@ -69,9 +69,23 @@ fn only_argument(expr: &mut Expr) -> Option<&mut Expr> {
     }
 }
 
+/// A session that has been terminated does nothing more, so there is no need to wait for its end.
+fn drop_timeout(call: &mut Expr) {
+    if let Expr::Function(ast::Function { args: FunctionArguments::List(list), .. }) = call
+        && let [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(timeout)))] = &list.args[..]
+        && matches!(timeout.value, ast::Value::Number(..))
+    {
+        list.args.pop();
+    }
+}
+
 /// If it is one of the calls, puts its argument in its place.
 fn take_call(expr: &mut Expr) -> Option<SessionSignal> {
-    let (signal, pid) = (signal_of(expr)?, Box::new(only_argument(expr)?.clone()));
+    let signal = signal_of(expr)?;
+    if signal == SessionSignal::Terminate {
+        drop_timeout(expr);
+    }
+    let pid = Box::new(only_argument(expr)?.clone());
     let data_type = ast::DataType::Int(None);
     *expr = Expr::Cast { kind: ast::CastKind::Cast, expr: pid, data_type, array: false, format: None };
     Some(signal)

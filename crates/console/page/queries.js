@@ -6,7 +6,8 @@ import { query } from "./server.js";
 const RUNNING = `
   SELECT pid, node, role, application_name AS application, state,
          round(greatest(0, extract(epoch FROM now() - state_changed_at)), 1) AS seconds, query
-  FROM silt.sessions WHERE state <> 'idle' AND pid <> pg_backend_pid() ORDER BY state_changed_at LIMIT 200`;
+  FROM silt.sessions WHERE state <> 'idle' AND (application_name <> 'silt console' OR state_changed_at < now() - INTERVAL '1 second')
+  ORDER BY state_changed_at LIMIT 200`;
 
 const recorded = (columns, reason, order) => `
   SELECT date_trunc('second', started_at) AS started, role, node, ${columns}, query FROM silt.query_history

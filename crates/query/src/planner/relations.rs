@@ -286,7 +286,7 @@ impl<'a> Relations<'a> {
         if let Some(relation) = first.and_then(system) {
             return Ok((relation?, None));
         }
-        if let Some(name) = self.user_name(written, scope)? {
+        if let Some(name) = self.user_name(written, scope)?.filter(|name| !name.is_query_history()) {
             let relation = super::hidden_shards::leave_out(self.user_relation(&name, scope)?, &name, scope)
                 .map_err(from_datafusion)?;
             return Ok((relation, scope.catalog.names.contains_key(&name).then_some(name)));

@@ -63,7 +63,7 @@ async fn a_role_sees_and_ends_only_its_own_sessions_and_a_superuser_all() {
 
     let terminating = async {
         until_running(&admin, &pid).await;
-        let terminate = format!("SELECT pg_terminate_backend({pid}), pg_cancel_backend(NULL)");
+        let terminate = format!("SELECT pg_terminate_backend({pid}, 5000), pg_cancel_backend(NULL)");
         assert_eq!(rows(&admin, &terminate).await, ["t|NULL"]);
         assert_eq!(rows(&admin, &terminate).await, ["f|NULL"]);
     };

@@ -65,6 +65,7 @@ async fn it_tells_who_dropped_a_table_and_what_failed_even_after_a_restart() {
     assert_eq!(rows(&bob, "SELECT count(*) FROM silt.query_history").await, ["0"]);
     assert!(rows(&bob, "SELECT 1 FROM silt.query_history WHERE query::int = 1").await.is_empty());
     rows(&bob, "SET search_path = silt").await;
+    assert_eq!(rows(&bob, "SELECT count(*) FROM query_history").await, ["0"]);
     for change in
         ["DELETE FROM silt.query_history", "DELETE FROM query_history", "INSERT INTO query_history VALUES (1)"]
     {

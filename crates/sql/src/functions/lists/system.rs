@@ -39,7 +39,11 @@ pub(super) fn list(list: &mut List) {
     .planned();
     // A session takes these calls out of its queries, and makes them itself.
     list.postgres("pg_cancel_backend").kernel(&[Int4], Bool, |_| Err(misplaced_signal()));
-    list.postgres("pg_terminate_backend").kernel(&[Int4], Bool, |_| Err(misplaced_signal()));
+    list.postgres("pg_terminate_backend").kernel(&[Int4], Bool, |_| Err(misplaced_signal())).kernel(
+        &[Int4, Int8],
+        Bool,
+        |_| Err(misplaced_signal()),
+    );
     list.extension("ifnull nvl", "`coalesce` of two values.");
     list.extension("range", "Like `generate_series`, without its last value.");
     list.internal(
