@@ -150,7 +150,8 @@ impl SuppliedTable for ClusterSessions {
             let mut rows = Vec::new();
             for (node, sessions) in self.list(ListSessions(None)).await {
                 for SessionReport { pid, login, client_address, client_port, work } in sessions.unwrap_or_default() {
-                    if source.sees_work_of(login) || source.sees_work_of(work.role) {
+                    if source.sees_work_of(login) || (pid == source.settings.connection && node.name == self.0.me.name)
+                    {
                         rows.push(row![
                             pid,
                             node.name.as_str(),

@@ -5,6 +5,9 @@
 
 use silt_core::access::before_password;
 
+/// The next string after one of these may be a secret.
+const SECRET_MARKS: [&str; 7] = ["passw", "identified by", "credential", "secret ", "secret_", "secret=", "access_key"];
+
 /// The text before any password, unless that is all of it.
 pub(crate) fn before_secret(sql: &str) -> Option<&str> {
     let lower = sql.to_ascii_lowercase();
@@ -20,8 +23,8 @@ pub(crate) fn before_secret(sql: &str) -> Option<&str> {
         string_after(0).filter(|_| defines_a_login),
         lower.match_indices("://").map(|(at, mark)| at + mark.len()).find(has_user_info),
         // It may be inside a connection string.
-        lower.find("password=").map(|at| at + "password".len()),
-        ["passw", "identified by"].iter().filter_map(|word| string_after(lower.find(word)?)).min(),
+        ["password=", "secret=", "access_key="].iter().filter_map(|mark| Some(lower.find(mark)? + mark.len())).min(),
+        SECRET_MARKS.iter().filter_map(|word| string_after(lower.find(word)?)).min(),
     ];
     ends.into_iter().flatten().min().map(|end| &sql[..end])
 }
@@ -48,6 +51,9 @@ mod tests {
             "GRANT ALL ON t TO a IDENTIFIED BY 'hunter2'",
             "ALTER SOURCE s CONNECTION 'host=h pass=hunter2'",
             "COPY t FROM 's3://key:hunter2@bucket'",
+            "COPY t FROM 's3://b/x' CREDENTIALS 'hunter2'",
+            "COPY t FROM 's3://b/x?aws_secret_access_key=hunter2'",
+            "CREATE SECRET (TYPE s3, SECRET 'hunter2')",
             "SELECT dblink('host=h password=hunter2')",
             "INSERT INTO users (name, password) VALUES ('a', 'hunter2')",
         ] {
@@ -61,6 +67,7 @@ mod tests {
         for sql in [
             "SELECT source FROM t WHERE url = 'https://a/b' AND mail = 'a@b'",
             "SELECT password FROM users",
+            "SELECT * FROM secrets WHERE name = 'a'",
             "CREATE ROLE analysts",
             "CREATE TABLE t (source TEXT DEFAULT 'web')",
         ] {

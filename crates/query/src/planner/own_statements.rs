@@ -1,4 +1,4 @@
-//! `silt.query_history` is stored as one table, of which a role sees only the statements of the roles whose rights it has.
+//! `silt.query_history` is stored as one table, of which a role sees only the statements of the logins whose rights it has.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ pub(super) fn only(rows: Arc<dyn TableProvider>, role: RoleId, scope: &QueryScop
     }
     let own = scope.catalog.access.roles.keys().filter(|&&other| scope.has_rights_of(role, other));
     let own = Vec::from_iter(own.chain([&role]).map(|role| lit(i64::from(role.0))));
-    let is_own = col("role_oid").in_list(own.clone(), false).or(col("login_oid").in_list(own, false));
+    let is_own = col("login_oid").in_list(own, false);
     let plan = LogicalPlanBuilder::scan("silt.query_history", provider_as_source(rows), None)?.filter(is_own)?;
     Ok(Arc::new(ViewTable::new(barriers::around(plan.build()?), None)))
 }

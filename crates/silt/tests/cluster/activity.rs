@@ -44,7 +44,9 @@ async fn a_role_sees_and_ends_only_its_own_sessions_and_a_superuser_all() {
             assert_eq!(rows(watcher, &listed).await, [format!("ann|report|127.0.0.1|{state}|{sql}")]);
         }
     }
+    assert_eq!(rows(&admin, "SET ROLE bob; SELECT usename FROM pg_stat_activity ORDER BY 1").await, ["bob", "silt"]);
     assert_eq!(rows(&bob, "SELECT usename, state FROM pg_stat_activity").await, ["bob|active"]);
+    rows(&admin, "RESET ROLE").await;
     error_code(&ann, "CREATE USER x PASSWORD 'hunter2'").await;
     assert!(rows(&admin, &listed).await[0].ends_with("|CREATE USER x PASSWORD …"));
 

@@ -30,7 +30,7 @@ async fn it_tells_who_dropped_a_table_and_what_failed_even_after_a_restart() {
     let declared = columns().await;
     rows(&admin, "CREATE USER ann; CREATE USER bob IN ROLE pg_read_all_data, pg_write_all_data").await;
     rows(&admin, "GRANT CREATE ON SCHEMA public TO ann; CREATE USER eve PASSWORD 'hunter2'").await;
-    error_code(&admin, "CREATE USER eve PASWORD 'hunter2'").await;
+    error_code(&admin, "SET ROLE ann; CREATE USER eve PASWORD 'hunter2'").await;
     error_code(&admin, "SELECT 'postgres://eve:hunter2@host'::int").await;
 
     let (ann, _) = session_of(&cluster, 1, "ann", "report").await;
