@@ -21,6 +21,27 @@ A role's rows are chosen by a filter under the barrier of `security_barrier` vie
 A batch is written 15 seconds after its first statement. So a cluster goes on writing for that long after its last DDL, and then checkpoints once more. The tests of
 `crates/silt/tests/cluster` and `tests/bugs` count objects, tablets and log entries exactly, so their nodes get `SILT_NO_QUERY_HISTORY`. The other suites have it on.
 
+## What it costs
+
+One client sent strings of a thousand `BEGIN`s and `ROLLBACK`s, which are the cheapest statements. This is the query node's CPU for each, in three alternating runs on a very busy machine.
+The first build has no assertions and the others do, so the difference is an upper bound.
+
+| | µs |
+|---|---|
+| Before sessions were tracked | 0.29, 0.29, 0.27 |
+| Tracked, with no history | 0.44, 0.48, 0.47 |
+| The default sample | 0.44, 0.49, 0.49 |
+| An audit, which wrote each second and dropped none of 300,000 | 5.0, 4.6, 4.8 |
+
+At 20,000 statements a second, the default thus takes 0.004 cores. The bad case is an overload. In one starved run of the benchmark, with 2 million orders and 72,000 changes a second,
+29,000 statements were slow and all were recorded. The crate's own functions had 35 of 9,794 samples of the query nodes' CPU, which leaves out the commits of the batches.
+The headline itself has not been timed with and without the history.
+
+## What a review by a model found
+
+The first version showed a statement to its `SET ROLE` as well as to its login, so members of one group saw each other. Now only the login counts, as in PostgreSQL.
+It also stored a bucket's key whole, from a refused `COPY … CREDENTIALS`.
+
 ## Cancelling
 
 The obvious design is a volatile function. It was not built, for two reasons. DataFusion computes a select list below its `ORDER BY` and `LIMIT`, so
