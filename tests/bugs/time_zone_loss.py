@@ -91,7 +91,7 @@ def main():
                 for node in victims:
                     cluster.signal(node, fault)
                 time.sleep(FAULT_S)
-                print(f"{fault.name} to {who}: {probes.longest_gaps(began)}", flush=True)
+                print(f"{fault.name} to {who}: {probes.longest_gaps(began)}", *set(probes.errors), flush=True)
                 for node in victims:
                     cluster.signal(node, signal.SIGCONT)
                 settle(cluster)

@@ -203,6 +203,12 @@ async fn a_replaced_partner_that_still_runs_lets_no_old_disk_in() {
     for is_starting in [false, true] {
         let (mut cluster, _) = Cluster::start(0, tiny()).await;
         let ([c, a, b], first_addresses) = (cluster.roles().await, cluster.addresses.clone());
+        // A keeps up through C, and makes no pledge of its own, so it could go on with C's replacement.
+        let usual = std::mem::replace(&mut cluster.settings.pledge_after, FOR_EVER);
+        cluster.kill(a);
+        cluster.run(a);
+        cluster.all_up().await;
+        cluster.settings.pledge_after = usual;
         cluster.cut(a, b);
         sleep(MINUTE).await;
         let old = cluster.disks[b].copy();
