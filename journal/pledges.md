@@ -54,6 +54,12 @@ The first three run with the tests, in about 40 s. All 13 planted mistakes are c
 It leaves things out. An old disk has a prefix of the node's present log, and never entries that were since overwritten. There are no snapshots and no reads. A call and its reply are one step, except for
 offers and puts. With five voters the whole search did not end in eight minutes, so there a pledge always ignores two, and only its partners ask each other.
 
+## Do the tests notice?
+
+We planted seven bugs in the real code: a partner that is behind vouches, the bucket is not read, no pledge is inherited, a pledge stops no message, a withdrawal is not acted on, a failed
+withdrawal frees its maker, and a partner's replacement is answered. The scripted tests of `crates/log/tests/cluster/pledges.rs` caught six. The last passed, because in its test the absent node had
+a pledge of its own, which also held the replacement up. That test now catches it.
+
 ## What it costs
 
 - **If A returns after C has been lost, and the store is away, A and B wait** for C or the store. They used to go on.
