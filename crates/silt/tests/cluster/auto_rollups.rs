@@ -149,7 +149,7 @@ async fn a_maximum_of_many_values_gets_a_threshold() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollup_reaches_back_only_as_far_as_its_queries_and_moves_on_with_them() {
     // With so little memory, no size is negligible.
-    let (_cluster, client) = with_table(",engine.max_rollup_idle_time=30s,engine.rollup_bytes=8MiB").await;
+    let (cluster, client) = with_table(",engine.max_rollup_idle_time=30s,engine.rollup_bytes=8MiB").await;
     let append = async |ids: &str| {
         let values = "g, to_timestamp_micros(g * 1000000), g % 9, g % 4, g % 23";
         rows_with_retry(&client, &format!("INSERT INTO trips SELECT {values} FROM generate_series({ids}::bigint) g"))
@@ -170,7 +170,18 @@ async fn a_rollup_reaches_back_only_as_far_as_its_queries_and_moves_on_with_them
     ask_until_planned(&client, |round| since(6, round), "Rollup auto_0 is used").await;
     assert!(start().await.starts_with("Rollup auto_0 is used from 1970-01-06 00:00:00"), "{}", start().await);
 
-    append("900001, 1400000").await;
+    // Unused, it would be dropped if the rows were slow to be written.
+    let reader = cluster.client(0).await;
+    let keep_asking = async {
+        loop {
+            rows(&reader, &since(11, 0)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        }
+    };
+    tokio::select! {
+        () = append("900001, 1400000") => {}
+        () = keep_asking => {}
+    }
     ask_until_planned(&client, |round| since(12, round), "Rollup auto_1 is used").await;
     eventually("the old one to go", async || (rows(&client, LISTED).await.len() == 1).then_some(())).await;
     assert!(start().await.starts_with("Rollup auto_1 is used from 1970-01-11"), "{}", start().await);
