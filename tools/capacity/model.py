@@ -2,8 +2,10 @@
 """Sizes a deployment of Lanternfall. docs/capacity.md says where each constant comes from, and how far to trust it.
 
     model.py [--rows 100e9] [--changes 400e3] [--dashboards 5] [--query-nodes 200] [--query-cores 32] [--delta-nodes 16]
+             [--slope-ns 0]
 
-Everything is linear in the rows or in the stream, and nothing queues.
+Everything is linear in the rows or in the stream, and nothing queues. With --slope-ns, rollups answer the dashboards, and one costs
+that much for each row stored.
 """
 
 import argparse
@@ -17,6 +19,12 @@ GETS_A_MILLION_CHANGES = 169
 CORES_A_MILLION_CHANGES = {"log": 3.5, "delta": 8.8, "txn": 5.2}
 SCAN_SECONDS_A_ROW = 3.4e-9
 WORKER_SECONDS_A_TILE = 0.002
+
+# From a profile of `viewers` at 10 million rows: to gather a dead row, and to sum a changed one into one copy of one rollup.
+GATHER_SECONDS, SUM_SECONDS = 2.9e-6, 0.17e-6
+ROLLUPS, HOLDERS = 21, 2
+# For each change of the stream, this many orders die, and this many die or are born.
+DEATHS_A_CHANGE, SIGNED_ROWS_A_CHANGE = 0.72, 1.62
 
 # Seen only at 2 billion.
 INDEX_BYTES_A_KEY = 3.8
@@ -38,22 +46,28 @@ PUT, GET = 5e-6, 4e-7
 LOG_CORES, LOG_DISK_GB, DELTA_CORES, DELTA_SPILL_GB = 4, 64, 8, 32
 
 
-def dashboard_seconds(rows, query_nodes):
+def dashboard_seconds(rows, query_nodes, seconds_a_row=SCAN_SECONDS_A_ROW):
     """The query nodes' CPU for one dashboard, with no aggregate reused."""
 
     def tile(share_of_rows):
         workers = min(query_nodes, max(1, rows * share_of_rows / RUN_ROWS))
-        return rows * share_of_rows * SCAN_SECONDS_A_ROW + workers * WORKER_SECONDS_A_TILE
+        return rows * share_of_rows * seconds_a_row + workers * WORKER_SECONDS_A_TILE
 
     return TILES * sum(share * tile(covers) for share, covers in WINDOWS.values())
 
 
-def size(rows, changes, dashboards, query_nodes, query_cores, delta_nodes):
+def size(rows, changes, dashboards, query_nodes, query_cores, delta_nodes, slope_ns):
     cores = {role: each * changes / 1e6 for role, each in CORES_A_MILLION_CHANGES.items()}
     parquet, index = rows * PARQUET_BYTES_A_ROW, rows * INDEX_BYTES_A_KEY
     index_gb, cache_gb = REPLICAS * index / delta_nodes / 1e9, rows * CACHED_BYTES_A_ROW / query_nodes / 1e9
     puts, gets = PUTS_A_MILLION_CHANGES * changes / 1e6, GETS_A_MILLION_CHANGES * changes / 1e6
     seconds, fleet_cores = dashboard_seconds(rows, query_nodes), query_nodes * query_cores
+    cores["rollups"] = 0
+    if slope_ns:
+        seconds = dashboard_seconds(rows, query_nodes, 0) + rows * slope_ns / 1e9
+        summing = SIGNED_ROWS_A_CHANGE * SUM_SECONDS * ROLLUPS * HOLDERS
+        cores["rollups"] = changes * (DEATHS_A_CHANGE * GATHER_SECONDS + summing)
+    stream_cores = cores["txn"] + cores["rollups"]
     disk_gb = 3 * LOG_DISK_GB + delta_nodes * (index_gb + DELTA_SPILL_GB) + query_nodes * cache_gb
     dollars = {
         "query nodes": fleet_cores * CORE_HOUR * HOURS_A_MONTH,
@@ -69,8 +83,8 @@ def size(rows, changes, dashboards, query_nodes, query_cores, delta_nodes):
         "cache on each query node, GB": cache_gb,
         **{f"busy cores: {role}": busy for role, busy in cores.items()},
         "CPU for a dashboard, s": seconds,
-        "query cores busy, %": 100 * (dashboards * seconds + cores["txn"]) / fleet_cores,
-        "dashboards a second, saturated": (fleet_cores - cores["txn"]) / seconds,
+        "query cores busy, %": 100 * (dashboards * seconds + stream_cores) / fleet_cores,
+        "dashboards a second, saturated": (fleet_cores - stream_cores) / seconds,
         "the log, MB/s": changes * LOG_BYTES_A_CHANGE / 1e6,
         "the busiest log node sends, MB/s": max(2, delta_nodes / 2) * changes * LOG_BYTES_A_CHANGE / 1e6,
         "uploads, MB/s": changes * UPLOADED_BYTES_A_CHANGE / 1e6,
@@ -83,7 +97,7 @@ def size(rows, changes, dashboards, query_nodes, query_cores, delta_nodes):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    defaults = dict(rows=100e9, changes=400e3, dashboards=5, query_nodes=200, query_cores=32, delta_nodes=16)
+    defaults = dict(rows=100e9, changes=400e3, dashboards=5, query_nodes=200, query_cores=32, delta_nodes=16, slope_ns=0)
     for name, default in defaults.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=float, default=default)
     for name, figure in size(**vars(parser.parse_args())).items():
