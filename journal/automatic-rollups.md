@@ -43,7 +43,7 @@ a stall of 7 s, whose cause is not known. In 50 s, 47 million rows were fed and 
   That is all that the headline's query nodes use, and a third of what they have for `viewers`.
 - The rate of change was one sample of a second, and a demand is weighed again and again, so one pause of the writers was enough. Now the highest of the last six counts, and a first rollup needs two.
 
-Which of the two let those rollups through is not known. The constant comes from that one pair of runs, and the mend has not been measured.
+Which of the two let those rollups through is not known. The constant came from that one pair of runs. [Measured costs](serving-rollups.md#the-advisors-costs) have since replaced it.
 
 ## Not built
 
