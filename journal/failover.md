@@ -46,3 +46,18 @@ A query node now keeps probing one worker of each other zone, and gives workers 
 | Its zone is paused. | 1.09, 1.12 | 1.11, 1.11 | 1.07, 1.51 |
 | Another zone is killed. | 0.07, 0.07 | 0.08, 0.09 | 0.22, 0.27 |
 | Another zone is paused. | 0.06, 0.06 | 0.07, 0.06 | 1.04, 1.09 |
+
+At 400,000 changes a second we have only single runs, of an optimised build with nodes of 2 GiB, on nine cores that other work shared, at a load average of 140 to 230.
+
+| fault | a write, s | a small read, s | a scan on all nodes, s |
+|---|---|---|---|
+| The leader is killed. | 0.22 | 0.18 | 0.38 |
+| The leader is paused. | 1.08 | 1.04 | 1.20 |
+| Its zone is killed. | 0.40 | 0.57 | 0.53 |
+| The same, in a run that could not hold the stream. | 0.40 | 0.68 | 1.02 |
+| The same, after a delta node of another zone had fallen far behind. | 0.48 | over 4 | 3.57 |
+| The same, in the first run. | **refused for over 20** | 0.60 | 0.56 |
+
+**The refusals.** We did not record their message, and they did not recur, so their cause is inferred. A delta node that takes on a tablet shows as `starting`, and a later run had two in that state under the stream. If its partner
+is then lost, no replica counts as serving, and the lost node's last figures bind writers, with everything that has been written since added to them. The rebuilding of a lost zone's tablets would bring that about
+by itself. Now a replica that still gives figures stands in for an absent one. `a_lost_delta_nodes_budget_does_not_bind_while_its_partner_takes_on_a_tablet` failed before that.

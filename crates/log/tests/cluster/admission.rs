@@ -1,6 +1,6 @@
 //! Budgets: writers are refused, nothing else is, and it ends by itself.
 
-use silt_core::catalog::Role;
+use silt_core::catalog::{MemberState, Role};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, ErrorKind, Lsn, Schema, TableId};
 use silt_log::{
@@ -114,6 +114,31 @@ async fn the_budget_of_a_delta_node_holds_while_it_starts_again() {
     fill_delta(&client).await;
     report_delta(&client, 0).await;
     write(&client, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_delta_nodes_budget_does_not_bind_while_its_partner_takes_on_a_tablet() {
+    let (_cluster, client) = Cluster::start(5, tiny()).await;
+    let report = async |name, state, used_bytes| {
+        let delta = Some(delta_report(client.snapshot().await.unwrap().lsn, used_bytes));
+        let mut report = Report { delta, ..Report::new(member(name, Role::Delta, name)) };
+        report.member.state = state;
+        client.heartbeat(report).await.unwrap();
+    };
+    for name in ["lost", "partner"] {
+        report(name, MemberState::Up, 0).await;
+    }
+    let create = Ddl::create_table("placed", Schema::new(&[("k", ColumnType::Int)], 1), 1);
+    client.commit(CommitRequest::of([create.into()])).await.unwrap();
+    report("lost", MemberState::Up, 1_000_000).await;
+    for _ in 0..3 {
+        tokio::time::sleep(secs(1)).await;
+        report("partner", MemberState::Starting, 0).await;
+    }
+    write(&client, 1).await;
+
+    report("partner", MemberState::Starting, 1_000_000).await;
+    assert_eq!(client.commit(upsert(TABLE, [2])).await.unwrap_err().kind, ErrorKind::OverBudget);
 }
 
 #[tokio::test(start_paused = true)]

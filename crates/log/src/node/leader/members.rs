@@ -86,13 +86,22 @@ impl Members {
 
     /// Tells whether a delta node's budgets bind writers. They do if it is serving, and also if no replica of one of its
     /// tablets is, because nothing that is written meanwhile can be folded before it has held it all.
+    ///
+    /// A node that takes on a tablet is not serving until it has it, but goes on applying and folding the others. While such a
+    /// node gives figures, those stand in for the figures of an absent one, which can only grow.
     fn binding(&self, down_after: Duration) -> impl Fn(&NodeName) -> bool {
         let any_serving = self.heard.values().any(|heard| is_serving(heard, down_after));
-        move |name| !any_serving || self.indispensable.contains(name) || self.serves(name, down_after)
+        let any_in_step = self.heard.values().any(|heard| is_in_step(heard, down_after));
+        let stands_in = move |name: &NodeName| !any_serving && (!any_in_step || self.is_in_step(name, down_after));
+        move |name| stands_in(name) || self.indispensable.contains(name) || self.serves(name, down_after)
     }
 
     pub fn serves(&self, name: &NodeName, down_after: Duration) -> bool {
         self.heard.get(name).is_some_and(|heard| is_serving(heard, down_after))
+    }
+
+    fn is_in_step(&self, name: &NodeName, down_after: Duration) -> bool {
+        self.heard.get(name).is_some_and(|heard| is_in_step(heard, down_after))
     }
 
     fn find_indispensable(&self, catalog: &Catalog, down_after: Duration) -> BTreeSet<NodeName> {
@@ -102,7 +111,11 @@ impl Members {
             return BTreeSet::new();
         }
         let unserved = catalog.tablets.values().filter(|tablet| tablet.replicas.iter().all(|name| away.contains(name)));
-        unserved.flat_map(|tablet| &tablet.replicas).cloned().collect()
+        let binding = unserved.flat_map(|tablet| {
+            let any_in_step = tablet.replicas.iter().any(|name| self.is_in_step(name, down_after));
+            tablet.replicas.iter().filter(move |name| !any_in_step || self.is_in_step(name, down_after))
+        });
+        binding.cloned().collect()
     }
 
     /// What the catalog should be told of members that have fallen silent.
@@ -138,7 +151,11 @@ impl Members {
     }
 }
 
-fn is_serving((at, report): &(Instant, Report), down_after: Duration) -> bool {
-    let is_caught_up = matches!(report.member.state, MemberState::Up | MemberState::Draining);
-    report.delta.is_some() && is_caught_up && at.elapsed() < down_after
+fn is_serving(heard: &(Instant, Report), down_after: Duration) -> bool {
+    is_in_step(heard, down_after) && matches!(heard.1.member.state, MemberState::Up | MemberState::Draining)
+}
+
+/// A delta node gives figures only once it has caught up with the log since it started.
+fn is_in_step((at, report): &(Instant, Report), down_after: Duration) -> bool {
+    report.delta.is_some() && report.member.state != MemberState::Down && at.elapsed() < down_after
 }
