@@ -60,6 +60,8 @@ We planted seven bugs in the real code: a partner that is behind vouches, the bu
 withdrawal frees its maker, and a partner's replacement is answered. The scripted tests of `crates/log/tests/cluster/pledges.rs` caught six. The last passed, because in its test the absent node had
 a pledge of its own, which also held the replacement up. That test now catches it.
 
+The two tests of random faults among pledges, with three voters and with five, passed 150 seeds each beyond their usual 20 (`SILT_SEEDS=1000..1150`).
+
 ## What it costs
 
 - **If A returns after C has been lost, and the store is away, A and B wait** for C or the store. They used to go on.
