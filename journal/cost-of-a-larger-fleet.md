@@ -74,7 +74,7 @@ Every worker laid out the million players for every query, which took about 12 m
 | **Keep the last layout, with the masks that it was made from** | A query copies each column that has changed. |
 
 We built only the last. The difference of two masks covers a later snapshot, an earlier one, a fold and a compaction with one rule,
-as it does for [reused aggregates](reusing-aggregates.md). A row that has gone may be in a retired part, which must never be read, so the
+as it does for [reused aggregates](../docs/architecture/reuse.md). A row that has gone may be in a retired part, which must never be read, so the
 layout keeps each block's keys. The players' tiers take 9.4 MB in all. The layout is kept unfiltered, so queries with different filters share it.
 
 Each further worker now adds about 3 ms to `by_tier`, where a tile with no join pays 1. Most of the profile is in reading the

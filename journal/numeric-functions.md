@@ -61,7 +61,7 @@ The old plain column had 16 places, so an amount above 922 did not fit 64 bits, 
 A block with a `NaN` or a very long number goes to the ordinary accumulator. The choice of top groups compares plain sums as integers at 18 places, and
 sends every group if one does not fit.
 
-Sums of plain `NUMERIC`s are not [reused](reusing-aggregates.md) from one query to the next, as those of the old type were. Taking back a
+Sums of plain `NUMERIC`s are not [reused](../crates/scan/src/fused/reuse/measures.rs) from one query to the next, as those of the old type were. Taking back a
 dead row cannot take back its places, or a `NaN`. A window's frame has the same trouble, and counts its values of each scale.
 
 ## Pairs, not values

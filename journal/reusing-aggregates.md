@@ -6,7 +6,7 @@ A dashboard rescans rows that it scanned four seconds ago, and parts never chang
 or snapshot. Three quarters of the benchmark's have a filter, most often one that is new. The joined tables change. And
 in the benchmark, 1 to 2% of the week's rows die between one query of a shape and the next.
 
-Summaries of parts were built for that, and have since been [deleted](#deleted). `docs/architecture/reuse.md` at `490e2067` describes them. This page says why they were built, and what it gave: **whole-table tiles
+[The tour](../docs/architecture/reuse.md) says what was built. This page says why, and what it gave: **whole-table tiles
 cost less than half, week tiles a little less, and the benchmark as a whole hardly less. `calm` does not pass.**
 
 All figures are from 8-core VMs that also ran the rest of the cluster, with four query nodes, at a quarter of the
@@ -126,5 +126,3 @@ zone or a filter left out of a shape's name, columns named by name, an emptied s
 window's edge summarised, and a function of the catalog kept. The test's first form missed the emptied group, because
 its files were compacted too soon for much to be reused. Its second missed the function, whose query had no key and so
 never ran inside the scan. Now each of the ten fails it, and 17 other seeds pass.
-
-## Deleted

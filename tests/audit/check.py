@@ -76,6 +76,8 @@ def describe(ops):
         ends = sorted(op.end for op in history.ok(ops[kind]) if not op.client.startswith("last"))
         stalls = [f"{b - a:.1f} s at {a - zero:.0f}" for a, b in zip(ends, ends[1:]) if b - a > 1]
         print(f"no {kind} succeeded for:", ", ".join(stalls))
+    plans = history.ok(ops["tile plan"])
+    print(f"{sum(op.reused for op in plans)} of {len(plans)} explained tiles reused a summary")
     ages = [op.start - op.first["start"] for op in history.ok(ops["read again"])]
     print(f"oldest snapshot read: {max(ages, default=0):.0f} s; the clock started at {zero:.0f}")
 

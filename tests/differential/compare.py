@@ -134,6 +134,7 @@ def run(options, seed):
             continue
         silt.execute(f"SET silt.distribute = {distribute}")
         silt.execute(f"SET silt.hedge = {'always' if index % 3 == 0 else 'auto'}")
+        silt.execute(f"SET silt.reuse_aggregates = {'always' if index // ASKINGS % 2 else 'on'}")
         silt.execute(f"SET plan_cache_mode = force_{'generic' if index % 2 else 'custom'}_plan")
         actual = answer(silt, query)
         if isinstance(actual, str):

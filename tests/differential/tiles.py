@@ -1,6 +1,6 @@
 """Queries shaped like a dashboard's, on a table of several blocks that keeps changing.
 
-Tiny tables never reach the scan's kernels. These do, and each is asked again after a write.
+Tiny tables never reach the scan's kernels or the reuse of aggregates. These do, and each is asked again after a write.
 """
 
 from queries import KINDS, Generator, Node, listed

@@ -11,6 +11,7 @@ use silt_core::access::{Access, Login, RoleId};
 use silt_core::catalog::SearchPath;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_scan::fused::Reuse;
 use silt_scan::warming::WarmingSettings;
 use silt_sql::types::TimeZone;
 
@@ -25,6 +26,8 @@ silt_core::settings! {
         pub spill_bytes: u64 = 32 << 30,
         /// Memory for the syntax trees of long statements, which wait for it. A node derives it from `--memory`.
         pub parse_bytes: u64 = 2 << 30,
+        /// Memory for the partial aggregates that are kept between queries. A node derives it from `--memory`.
+        pub reuse_bytes: u64 = 256 << 20,
         /// Memory for the rollups of materialized views. A node derives it from `--memory`.
         pub rollup_bytes: u64 = 256 << 20,
         /// A rollup that is this far behind its table, and is not gaining on it, is suspended.
@@ -80,8 +83,7 @@ pub struct QuerySettings {
     #[serde(skip)]
     pub search_path: SearchPath,
     pub time_zone: TimeZone,
-    /// Whether rollups may answer it.
-    pub reuse_aggregates: bool,
+    pub reuse_aggregates: Reuse,
     pub distribute: Distribute,
     /// Only the coordinator reads it.
     #[serde(skip)]
@@ -235,7 +237,7 @@ impl Default for QuerySettings {
             login: None,
             search_path: SearchPath::default(),
             time_zone: TimeZone::utc(),
-            reuse_aggregates: true,
+            reuse_aggregates: Reuse::On,
             distribute: Distribute::Auto,
             hedge: Hedge::Auto,
             fuse: true,

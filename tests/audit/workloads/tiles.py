@@ -1,10 +1,11 @@
 """The same few aggregates, again and again with other literals, over a large table that keeps changing.
 
-That is what makes a node reuse plans. Transaction n is a pure function of n, as in `feeds`.
+That is what makes a node reuse plans and partial aggregates. Transaction n is a pure function of n, as in `feeds`.
 Some swap the names of two columns, or empty the table or drop it, so that anything remembered by name goes wrong.
 """
 
 import random
+import re
 from collections import defaultdict
 from functools import partial
 
@@ -31,6 +32,7 @@ SHAPES = [
     ("zone", "JOIN zones USING (b) WHERE a <= {x}", lambda day, a, b, zones, x: zones[b] if a <= x else None),
 ]
 SETTINGS = {
+    "silt.reuse_aggregates": ["on", "always", "always"],
     "silt.distribute": ["auto", "never", "always", "shuffle"],
     "plan_cache_mode": ["auto", "force_generic_plan"],
 }
@@ -173,7 +175,7 @@ def read(client):
 
 
 def read_late(client):
-    """From a snapshot that grows old, so that a node's caches are often newer than the query."""
+    """From a snapshot that grows old, so that a node's summaries are often newer than the query."""
     for _ in client.rounds():
         with client.operation("tile snapshot") as first:
             client.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
@@ -187,8 +189,16 @@ def read_late(client):
             client.connections.pop(first.node).close()
 
 
+def explain(client):
+    """Shows that the reads above do meet reuse."""
+    for _ in client.rounds(1):
+        with client.operation("tile plan") as op:
+            plan = str(client.query("EXPLAIN ANALYZE " + ask(client, op)))
+            op.reused = bool(re.search("summaries_reused=[1-9]", plan))
+
+
 WRITERS = [write]
-READERS = [read, read, read_late]
+READERS = [read, read, read_late, explain]
 
 
 def check(ops):

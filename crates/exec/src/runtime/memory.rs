@@ -36,7 +36,7 @@ use silt_core::access::RoleId;
 use silt_host::memory::MemoryAccount;
 use silt_host::stall::note_progress;
 use silt_host::{ByteBudget, Reservation, RoleShares};
-use silt_scan::fused::LayoutCache;
+use silt_scan::fused::{LayoutCache, SummaryCache};
 use silt_sql::batch_rows::BatchRowLimit;
 use silt_sql::error::{CROWDED_OUT, from_datafusion, to_datafusion};
 use silt_sql::{cancel, scratch};
@@ -74,7 +74,9 @@ pub struct QueryMemory {
     pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
     /// What the queries' environments share: the spill folder.
     shared: RuntimeEnv,
-    /// The layouts of small tables, which are kept between queries. They have a bound of their own.
+    /// The partial aggregates that are kept between queries. They have a bound of their own.
+    pub(crate) summary_cache: Arc<SummaryCache>,
+    /// So do the layouts of small tables.
     pub(crate) layout_cache: Arc<LayoutCache>,
 }
 
@@ -90,10 +92,11 @@ impl QueryMemory {
         let shared =
             RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
         let node = ByteBudget::new(settings.memory_bytes as u64);
+        let summary_cache = Arc::new(SummaryCache::new(settings.reuse_bytes));
         let layout_cache = Arc::new(LayoutCache::new(settings.layout_bytes));
         // A query may reserve half of the node's budget, and operators overshoot between two checks. It is also charged
-        // for the layouts that it leaves behind.
-        let account_limit_bytes = node.limit_bytes() + settings.layout_bytes + BATCHES_BYTES;
+        // for the summaries and layouts that it leaves behind.
+        let account_limit_bytes = node.limit_bytes() + settings.reuse_bytes + settings.layout_bytes + BATCHES_BYTES;
         Ok(Self {
             node: RoleShares::new(node),
             shortage: BudgetShortage::default(),
@@ -101,6 +104,7 @@ impl QueryMemory {
             partitions: settings.thread_count()?,
             pools: Arc::default(),
             shared: shared.build().map_err(from_datafusion)?,
+            summary_cache,
             layout_cache,
         })
     }

@@ -136,6 +136,7 @@ impl Sessions {
     pub fn new(planner: PlannerHooks, threads: usize, memory: QueryMemory, ledger: Arc<CpuLedger>) -> Self {
         let functions = Arc::new(build(planner, threads, memory.for_query(RoleId::ADMIN)));
         let mut base = with_aggregates(planner, (planner.builder)(threads, memory.for_query(RoleId::ADMIN)));
+        base.config_mut().set_extension(memory.summary_cache.clone());
         base.config_mut().set_extension(memory.layout_cache.clone());
         Self { planner, threads, functions, base: Arc::new(base), memory, ledger }
     }
@@ -190,7 +191,8 @@ impl Sessions {
         let extensions = std::mem::take(&mut config.options_mut().extensions);
         *config.options_mut() = ConfigOptions::clone(state.config_options());
         config.options_mut().extensions = extensions;
-        *state.config_mut() = config.with_extension(self.memory.layout_cache.clone());
+        *state.config_mut() =
+            config.with_extension(self.memory.summary_cache.clone()).with_extension(self.memory.layout_cache.clone());
         self.apply(state, settings)
     }
 
@@ -204,6 +206,7 @@ impl Sessions {
     fn configure(&self, config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
         set_settings(config, settings);
         config.set_extension(Arc::new(self.ledger.open_account(settings.connection, settings.role)));
+        config.set_extension(Arc::new(settings.reuse_aggregates));
         config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));
         (self.planner.configure)(config, settings);
         if settings.worst_join_sides {

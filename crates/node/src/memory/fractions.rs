@@ -46,6 +46,7 @@ impl MemoryLimit {
 
         engine.memory_bytes = sixty_fourths(24) as usize;
         engine.parse_bytes = sixty_fourths(12);
+        engine.reuse_bytes = sixty_fourths(2);
         engine.rollup_bytes = sixty_fourths(16);
         engine.layout_bytes = sixty_fourths(2);
         engine.threads = self.cores();

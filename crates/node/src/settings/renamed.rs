@@ -1,13 +1,12 @@
 //! The names that settings used to have. They are read only from files, since a cluster's `cluster.json` or a `--config` may
 //! have been written for an older build.
 
-/// Gives `NAME=VALUE` its present name, or makes it empty if the setting is gone. An old name that ends in `_ms` took a bare number of milliseconds.
+/// Gives `NAME=VALUE` its present name. An old name that ends in `_ms` took a bare number of milliseconds.
 pub fn translate(text: &str) -> String {
     let Some((name, value)) = text.split_once('=') else { return text.to_owned() };
     match RENAMED.iter().find(|(old, _)| *old == name.trim()) {
         Some((old, new)) if old.ends_with("_ms") => format!("{new}={}ms", value.trim()),
         Some((_, new)) => format!("{new}={value}"),
-        None if REMOVED.contains(&name.trim()) => String::new(),
         None => text.to_owned(),
     }
 }
@@ -15,8 +14,6 @@ pub fn translate(text: &str) -> String {
 pub(super) fn is_old(name: &str) -> bool {
     RENAMED.iter().any(|(old, _)| *old == name)
 }
-
-const REMOVED: &[&str] = &["engine.reuse_bytes"];
 
 pub(super) const RENAMED: &[(&str, &str)] = &[
     ("autoscale.calm", "autoscale.scale_down_queue"),

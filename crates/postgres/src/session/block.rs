@@ -166,8 +166,8 @@ impl Session {
         let mut settings =
             QuerySettings { now_micros, transaction_variables, ..QuerySettings::clone(&self.variables.query) };
         if self.variables.reads_the_past {
-            // Rollups follow the present.
-            settings.reuse_aggregates = false;
+            // Rollups and cached results follow the present.
+            settings.reuse_aggregates = silt_scan::fused::Reuse::Off;
         }
         Arc::new(settings)
     }

@@ -12,6 +12,7 @@ use silt_core::error::SqlState;
 use silt_core::names::split_names;
 use silt_core::{Error, ForeignKeys, Result};
 use silt_query::{POSTGRES_VERSION, QuerySettings};
+use silt_scan::fused::Reuse;
 use silt_sql::types::{DateOrder, TimeZone};
 
 use crate::wire::ReplyBuffer;
@@ -252,9 +253,13 @@ impl SessionVariables {
                 };
                 lower
             }
+            "silt.reuse_aggregates" if lower == "always" => {
+                query.reuse_aggregates = Reuse::Always;
+                lower
+            }
             "silt.reuse_aggregates" => {
-                query.reuse_aggregates = lower == "always" || boolean(name, value)?;
-                on_off(query.reuse_aggregates).to_owned()
+                query.reuse_aggregates = if boolean(name, value)? { Reuse::On } else { Reuse::Off };
+                on_off(query.reuse_aggregates == Reuse::On).to_owned()
             }
             "statement_timeout" => {
                 values.statement_timeout = duration(name, value)?;

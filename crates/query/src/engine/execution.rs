@@ -30,6 +30,7 @@ use silt_exec::runtime::{
 };
 use silt_exec::settings::{Distribute, QuerySettings};
 use silt_exec::{shortcut, sorts, windows};
+use silt_scan::fused::Reuse;
 use silt_scan::leaf::{Estimate, Parallelism};
 use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
@@ -223,7 +224,7 @@ impl Execution {
 
     /// What takes the place of a plan, if rollups answer some of its aggregates.
     async fn with_rollups(&self, plan: &LogicalPlan, bound: Option<&BoundPlan>) -> Option<RollupAnswer> {
-        if !self.settings.reuse_aggregates {
+        if self.settings.reuse_aggregates == Reuse::Off {
             return None;
         }
         let (allowed, zone) = (&self.rollup_use, &self.settings.time_zone);

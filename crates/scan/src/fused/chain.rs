@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::BooleanBufferBuilder;
 use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -19,7 +20,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use metrics::counter;
-use silt_core::Class;
+use silt_core::{Class, ColumnType};
 use silt_host::Flight;
 use silt_part::vector::Codes;
 use silt_part::{Vector, arrow_type};
@@ -53,6 +54,7 @@ pub struct Chain {
 
 enum ChainStep {
     Filter {
+        conjunct: Expr,
         predicate: FrameFormula,
         code_filter: Option<CodeFilter>,
     },
@@ -62,6 +64,14 @@ enum ChainStep {
         table: Arc<Chain>,
         table_key: StoredColumn,
     },
+}
+
+/// A step as the plan expressed it.
+#[derive(Clone, Copy)]
+pub enum Clause<'a> {
+    Filter(&'a Expr),
+    /// A join on this key.
+    Join(StoredColumn),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -142,7 +152,7 @@ impl Chain {
         for conjunct in &conjuncts_of(resolved) {
             let predicate = self.formula(std::slice::from_ref(conjunct))?;
             let code_filter = CodeFilter::read(conjunct, &predicate);
-            self.steps.push(ChainStep::Filter { predicate, code_filter });
+            self.steps.push(ChainStep::Filter { conjunct: conjunct.clone(), predicate, code_filter });
         }
         Some(())
     }
@@ -191,6 +201,48 @@ impl Chain {
         }
         self.outputs = [left, right].concat();
         Some(self.project(join.projection.as_deref()))
+    }
+
+    pub fn clauses(&self) -> impl Iterator<Item = Clause<'_>> {
+        self.steps.iter().map(|step| match step {
+            ChainStep::Filter { conjunct, .. } => Clause::Filter(conjunct),
+            ChainStep::Join { key, .. } => Clause::Join(*key),
+        })
+    }
+
+    /// The schema of the stored columns.
+    pub fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::new(self.stored.iter().map(|it| Field::new("", arrow_type(it.ty), true)).collect_vec()))
+    }
+
+    /// Makes a chain of the steps for which `is_wanted` is true, for blocks that have `columns` in place of the scan's.
+    /// It must take all of the joins or none. `place` gives the new index of each stored column that those steps use,
+    /// and the joined tables' columns still come last.
+    pub fn restated(
+        &self,
+        columns: &[ColumnType],
+        place: impl Fn(usize) -> usize,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Option<Self> {
+        let own = columns.iter().map(|&ty| StoredColumn { vector: 0, table: 0, ty });
+        let stored = own.chain(self.stored.iter().copied().filter(|input| input.table > 0));
+        let stored = stored.enumerate().map(|(vector, input)| StoredColumn { vector, ..input }).collect();
+        let mut chain = Self { scan: self.scan.clone(), stored, steps: Vec::new(), outputs: Vec::new() };
+        for (_, step) in self.steps.iter().enumerate().filter(|&(index, _)| is_wanted(index)) {
+            match step {
+                ChainStep::Filter { conjunct, .. } => {
+                    chain.filter(&substitute(conjunct, |it| Arc::new(Column::new(it.name(), place(it.index()))))?)?;
+                }
+                &ChainStep::Join { key, ref table, table_key } => {
+                    chain.steps.push(ChainStep::Join {
+                        key: chain.stored[place(key.vector)],
+                        table: table.clone(),
+                        table_key,
+                    });
+                }
+            }
+        }
+        Some(chain)
     }
 
     pub fn scan(&self) -> &ScanExec {
@@ -329,14 +381,20 @@ pub struct BlockFilter {
 }
 
 impl BlockFilter {
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
     /// The key and the small table of each join.
     fn joins(&self) -> impl Iterator<Item = (StoredColumn, &Layout)> {
-        let keys = self
-            .chain
-            .steps
-            .iter()
-            .filter_map(|it| if let ChainStep::Join { key, .. } = it { Some(*key) } else { None });
+        let keys = self.chain.clauses().filter_map(|it| if let Clause::Join(key) = it { Some(key) } else { None });
         keys.zip_eq(self.tables.iter().map(|table| &table.layout))
+    }
+
+    /// For a [restated](Chain::restated) chain, with the same small tables.
+    pub fn with_chain(&self, chain: Chain) -> Self {
+        let tables = if chain.joins().next().is_some() { self.tables.clone() } else { Arc::new([]) };
+        Self { chain: Arc::new(chain), tables }
     }
 
     /// Applies the filters that can work on codes to the rows of `block.live`. The other steps run as frames are taken

@@ -19,13 +19,21 @@ use super::plain_term::number_of;
 use super::term::integer_of;
 
 /// One call of an aggregate function, on [resolved](Chain::resolve) expressions.
-struct Aggregate {
-    function: Arc<AggregateFunctionExpr>,
-    arguments: Vec<Expr>,
-    filter: Option<Expr>,
+#[derive(Clone)]
+pub struct Aggregate {
+    pub function: Arc<AggregateFunctionExpr>,
+    pub arguments: Vec<Expr>,
+    pub filter: Option<Expr>,
+}
+
+/// The keys and aggregates as the plan expressed them.
+pub struct GroupingSpec {
+    pub keys: Vec<Expr>,
+    pub aggregates: Vec<Aggregate>,
 }
 
 pub struct Grouping {
+    pub asked: GroupingSpec,
     pub keys: FrameFormula,
     /// One for each input of the keys.
     pub sources: Vec<KeyColumn>,
@@ -120,7 +128,7 @@ impl Grouping {
     }
 
     /// The keys must be [resolved](Chain::resolve). With none, all rows are one group, if there are any.
-    fn new(chain: &Chain, keys: &[Expr], aggregates: &[Aggregate]) -> Option<Self> {
+    pub fn new(chain: &Chain, keys: &[Expr], aggregates: &[Aggregate]) -> Option<Self> {
         let formula = |expr: &Expr| chain.formula(std::slice::from_ref(expr));
         let all = chain.formula(keys)?;
         let mut sources = Vec::from_iter(all.inputs.iter().map(|&column| KeyColumn { column, step: i64::MAX }));
@@ -145,6 +153,7 @@ impl Grouping {
         let mut calls: Vec<_> = aggregates.iter().map(call).collect::<Option<_>>()?;
         find_derived(&mut calls);
         Some(Self {
+            asked: GroupingSpec { keys: keys.to_vec(), aggregates: aggregates.to_vec() },
             keys: all,
             sources,
             is_one_to_one: keys.iter().all(|key| key.is::<Column>() || is_bitmap_word(key)),

@@ -212,6 +212,17 @@ impl PartialGroups {
         Ok(self.done.drain(..).chain(last).collect())
     }
 
+    /// Emits all its groups as one batch, in which each key appears once.
+    pub fn finish(&mut self) -> Result<RecordBatch> {
+        let all = self.flush()?;
+        self.memory.free();
+        if let [only] = &all[..] {
+            return only.slice(0..only.num_rows());
+        }
+        all.into_iter().try_for_each(|states| self.hash(states))?;
+        self.hashed_batch()
+    }
+
     pub fn size_bytes(&self) -> usize {
         let done: usize = self.done.iter().map(PartialStates::size_bytes).sum();
         done + self.deferred_bytes

@@ -41,6 +41,7 @@ mod merge;
 mod occupancy;
 mod partial_states;
 mod plain_term;
+mod reuse;
 mod simd;
 mod stream_input;
 mod term;
@@ -80,6 +81,8 @@ pub use self::merge::{
     Merged, has_mergeable_states, may_merge_in_arrays, merge_by_hashing, merge_in_arrays, stream_of,
 };
 pub use self::partial_states::PartialStates;
+use self::reuse::Reusing;
+pub use self::reuse::{Reuse, SummaryCache};
 pub use self::stream_input::{read_once, read_once_in_order};
 use self::top_k::TopK;
 
@@ -193,12 +196,18 @@ pub struct FusedExec {
     operators: Plan,
     /// Shared by the partitions, so that a small table is read once. `None` if the operators must run themselves.
     running: OnceLock<Option<(RunningChain, FusedOutput)>>,
+    reusing: OnceLock<Option<Reusing>>,
     metrics: ExecutionPlanMetricsSet,
 }
 
 impl FusedExec {
     pub fn over(operators: Plan) -> Plan {
-        Arc::new(Self { operators, running: OnceLock::new(), metrics: ExecutionPlanMetricsSet::new() })
+        Arc::new(Self {
+            operators,
+            running: OnceLock::new(),
+            reusing: OnceLock::new(),
+            metrics: ExecutionPlanMetricsSet::new(),
+        })
     }
 
     /// Executes one partition of a partial aggregate, for a reader that may not want all of its groups as batches. Returns
@@ -229,6 +238,9 @@ impl FusedExec {
         time: Time,
     ) -> Result<BoxStream<'static, Result<PartialStates>>> {
         let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
+        if let Some(reusing) = self.reusing.get_or_init(|| Reusing::start(running, grouping, context, &self.metrics)) {
+            return Ok(reusing.groups(partition, running, self.schema(), memory, time));
+        }
         let groups = PartialGroups::new(grouping.clone(), self.schema(), memory)?;
         Ok(groups.consume(running.blocks(move |scan| scan.any_blocks(partition)), time).boxed())
     }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use silt_core::{ColumnId, PartId, Result};
 use silt_part::{BLOCK_ROWS, Vector};
 
-use super::condition::ZoneMap;
+use super::condition::{Condition, ZoneMap};
 use super::counters::ScanCounters;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
 use crate::reader::{BlockId, FILES_AT_ONCE, Footer, LiveMask, Part, ReadContext, TombstonePrefix};
@@ -47,6 +47,11 @@ pub struct PlannedBlock {
 }
 
 impl PlannedBlock {
+    /// Whether the block's zone maps show that every row meets the condition. A chunk has no zone maps here.
+    pub fn lies_within(&self, condition: &Condition, spec: &ScanSpec) -> bool {
+        condition.must_hold(&|column| self.zone_map(column, spec))
+    }
+
     pub fn zone_map(&self, column: ColumnId, spec: &ScanSpec) -> Option<ZoneMap<'_>> {
         zone_map(spec, self.id.footer.as_ref()?, self.id.block, column)
     }

@@ -31,7 +31,8 @@ mod table;
 mod without_inputs;
 
 pub use self::blocks::PlannedBlock;
-pub(crate) use self::blocks::{ScanBlock, rows_of};
+pub(crate) use self::blocks::{BlocksByPartition, ScanBlock, rows_of};
+pub(crate) use self::condition::Condition;
 pub use self::condition::value_of;
 pub use self::estimate::{ARRAY_GROUPS, Estimate};
 pub use self::exec::{ScanExec, arrow_schema_of};

@@ -106,8 +106,7 @@ impl ClusterSpec {
             return Ok(None);
         }
         let plan = Self::from_json(&fs::read(&path)?).with_context(|| path.display().to_string())?;
-        let overrides = plan.overrides.iter().map(|text| silt_node::settings::renamed::translate(text));
-        let overrides = overrides.filter(|text| !text.is_empty()).collect();
+        let overrides = plan.overrides.iter().map(|text| silt_node::settings::renamed::translate(text)).collect();
         Ok(Some(Self { dir: std::path::absolute(dir)?, overrides, ..plan }))
     }
 

@@ -130,7 +130,7 @@ async fn a_query_that_stalls_fails_and_one_that_is_slow_or_unread_does_not() {
 /// The second half of the union waits for the store until the first has filled every buffer, and then runs out of memory.
 #[tokio::test]
 async fn a_task_that_fails_is_dropped_although_its_client_is_idle() {
-    let memory = "--set=engine.memory_bytes=64MiB,engine.layout_bytes=1MiB,engine.threads=2";
+    let memory = "--set=engine.memory_bytes=64MiB,engine.reuse_bytes=1MiB,engine.layout_bytes=1MiB,engine.threads=2";
     let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", memory];
     let (cluster, _) = with_table(&options, 20_000).await;
     let client = spreading(&cluster, "shuffle").await;
@@ -161,7 +161,7 @@ async fn a_task_that_fails_is_dropped_although_its_client_is_idle() {
 /// have filled every buffer. So nobody reads that page, and the attempt never comes to rely on the worker.
 #[tokio::test]
 async fn a_task_that_fails_is_dropped_although_its_first_page_is_unread() {
-    let memory = "--set=engine.memory_bytes=64MiB,engine.layout_bytes=1MiB,engine.threads=2";
+    let memory = "--set=engine.memory_bytes=64MiB,engine.reuse_bytes=1MiB,engine.layout_bytes=1MiB,engine.threads=2";
     let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", memory];
     let (cluster, _) = with_table(&options, 100).await;
     let client = spreading(&cluster, "always").await;

@@ -64,6 +64,7 @@ mod races;
 mod random_rollups;
 mod repeatable_writes;
 mod restores;
+mod reuse;
 mod revoked_logins;
 mod rollup_queries;
 mod rollup_upkeep;

@@ -40,6 +40,11 @@ async fn with_everything_hedged() {
     run_files(Protocol::Simple, &[("silt.distribute", "always"), ("silt.hedge", "always")], "auto").await;
 }
 
+#[tokio::test]
+async fn from_summaries() {
+    run_files(Protocol::Simple, &[("silt.reuse_aggregates", "always")], "auto").await;
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Protocol {
     Simple,
