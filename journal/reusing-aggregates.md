@@ -126,3 +126,10 @@ zone or a filter left out of a shape's name, columns named by name, an emptied s
 window's edge summarised, and a function of the catalog kept. The test's first form missed the emptied group, because
 its files were compacted too soon for much to be reused. Its second missed the function, whose query had no key and so
 never ran inside the scan. Now each of the ten fails it, and 17 other seeds pass.
+
+## Whether rollups have made them needless
+
+That is not settled. In 15 minutes of the headline at full size, summaries answered 163 billion rows, and 1.9 billion were read to correct them. The tiles' windows held about 760 billion. At 1 to 1.5 ns for
+such a row, that is 3 to 5% of the query nodes' CPU, less the cost of a million look-ups. The same run with reuse off hung, so there is no timing to compare.
+
+If one shows no gain, apply `944324e3` ("Delete the summaries of parts"), which the next commit reverted. It removes 2,100 lines, and leaves a heading here for that measurement.

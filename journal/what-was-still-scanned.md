@@ -40,7 +40,7 @@ The two are one mechanism, and the one that time already had. A query has a wind
 ## Measured
 
 **`slope` itself was not run, and by the nearest measurement its aim is missed.** That had one query node, no stream, `model`'s 20,000 players and 400 items, and an optimised build with assertions. The machine had 32 cores
-and a load average of 140 to 200. Each tile was asked under each filter with eight sets of values, at 10 and at 40 million orders. The ways ran one after another on one binary, and only the last three times.
+and a load average of 140 to 200. Each tile was asked under each filter with eight sets of values, at 10 and at 40 million orders. The ways ran one after another on one binary, and only the last three times. Summaries of parts had no memory.
 
 | | scans | without the new views | with them |
 |---|---|---|---|
@@ -67,7 +67,7 @@ takes two passes in place of a sort.
 
 ## `model`
 
-It has not passed, and has not been run at its real size. Two runs had eight query nodes on six cores of the same machine, and 800 changes a second.
+It has passed only when tiny, and has not been run at its real size. Two runs had eight query nodes on six cores of the same machine, and 800 changes a second.
 
 | | 20 million orders, 1.5 GiB a node | 12 million, 4 GiB |
 |---|---|---|
@@ -76,7 +76,9 @@ It has not passed, and has not been run at its real size. Two runs had eight que
 | all replaced | p99 205 ms, but **11 rollups were built again** | **seven nodes hung** |
 
 A hung node's stack showed a deadlock in warming, which `05004d04` has since mended. The first run's stall began just after the killed node lost its place, so it was probably the same. Its builds may have come from that too, or
-from want of memory. The run of a cluster elsewhere passed at the `smoke` size, on three nodes.
+from want of memory.
+
+After that mend, an unoptimised build passed with 500,000 orders and one dashboard a second: the three p99s were 380, 171 and 264 ms, and nothing was built again. The run of a cluster elsewhere passed at the `smoke` size, on three nodes.
 
 With the benchmark's 90 s of history, every rollup is saved at every checkpoint. The first run wrote 2.3 GB of them in 153 s.
 
