@@ -84,8 +84,15 @@ def small_disk(path, size):
 
 
 def fill(disk, leave=0):
-    space = os.statvfs(disk)
-    sh("fallocate", "-l", space.f_bavail * space.f_frsize - leave, f"{disk}/filler")
+    # A running node may take some of the room after it has been measured.
+    for tries_left in reversed(range(10)):
+        space = os.statvfs(disk)
+        try:
+            return sh("fallocate", "-l", space.f_bavail * space.f_frsize - leave, f"{disk}/filler")
+        except subprocess.CalledProcessError:
+            if not tries_left:
+                raise
+            os.remove(f"{disk}/filler")
 
 
 class Store:
