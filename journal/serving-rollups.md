@@ -75,15 +75,17 @@ to 25 ms either: at full size an hour's tile had a p50 of 38 ms and an all-time 
   of each 5 s was 92 to 175 ms. That was one run, with the old costs.
 - **Queries that never repeat.** 400 aggregates of 2 million rows, each of a new shape, cost 16.4, 15.2 and 15.5 ms of CPU with reuse on, and 15.7, 14.6 and 14.9 with it off, in turns. Their waits were 18.1, 16.0 and 16.3 ms,
   against 17.0, 15.5 and 15.6. The medians are 4% apart, and no rollup was made.
+- **Too much change.** A view that takes 26 hashes of each row, under 100,000 changes a second and a `max_rollup_lag` of 5 s, was suspended within 20 s. The acknowledgments' p50 and p99 were 6 and 21 ms meanwhile, against 5 and 11
+  before it. So the stream was held, but its tail was slower. That was one run, before backlogs had the priority of scans.
 - **Memory.** Four query nodes of 1 GiB each served 500 viewers of 10 million orders from three views, and took 3.2 GiB together at most.
 
 ## A client that hung
 
 The simulation once reported a reader that hung. One wait could explain it. A cut swallows a call for a slice, and heals before the holder is thought silent. The call then lasted its whole 60 s, which is
-also the time that the simulation allows. Now the first call to each holder ends after 12 s. The failure was not reproduced, so this cause is only inferred.
+also the time that the simulation allows. Now the first call to each holder ends after 12 s. The failure was never reproduced, so this cause is only inferred. 128 new seeds have passed since.
 
 ## Not done
 
 A tile still binds one logical plan that it does not use, which is about 60 µs, and moves to another thread and back. A holder that is read often could merge its runs sooner.
 
-A try at too much change failed for another reason: planning `md5(repeat(…))` nested 12 deep takes 5 s, against 0.2 at 8, with or without a view.
+Planning `md5(repeat(…))` nested 12 deep takes 5 s, against 0.2 at 8, with or without a view.
