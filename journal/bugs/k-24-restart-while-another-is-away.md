@@ -1,6 +1,6 @@
 # K-24: Writes stopped if one log node restarted while another was away
 
-**[Pledges](../pledges.md) fixed it,** for a node that has been away for 20 s. They are the last idea below. The case used to restart B at once, which the argument below rules out, so it now waits for half a minute first.
+**[Pledges](../pledges.md) fixed it,** for a node that has been away for 20 s. They are the last idea below. It stays open for a restart before that, which the argument below rules out.
 The rest of this page is from before the fix.
 
 **How it shows.** A is away, and B and C go on. B restarts with a sound disk. It waits for A's answer, so there is no majority until A is back.

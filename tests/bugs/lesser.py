@@ -276,7 +276,7 @@ def an_upsert_that_its_version_voids_returns_no_row():
 
 @case
 def two_log_nodes_with_sound_disks_go_on_after_one_restarts():
-    """K-24. The third has been away for half a minute."""
+    """K-24. The third is away."""
     with Cluster(*SMALL) as cluster:
         db = cluster.connect()
         db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
@@ -284,7 +284,6 @@ def two_log_nodes_with_sound_disks_go_on_after_one_restarts():
         away, restarted, _ = cluster.nodes("log")
         cluster.kill(away)
         until(writes, what="a write with two log nodes")
-        time.sleep(30)
         cluster.kill(restarted)
         cluster.silt("start", restarted["name"])
         assert happens(writes, 30), "no write succeeded in 30 s"

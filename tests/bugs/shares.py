@@ -100,15 +100,16 @@ def slow_to_plan():
     return " UNION ALL ".join([one] * 40)
 
 
-def assert_served_beside_slow_planning(*roles):
+def assert_served_beside_slow_planning(*roles, observer="eve"):
     """There are more such statements than threads."""
     with Guarded("--set", "engine.threads=1") as cluster:
-        cluster.admin.execute("CREATE USER bob; GRANT SELECT ON secrets TO ann, bob")
+        cluster.admin.execute("CREATE USER bob; CREATE USER eve; GRANT SELECT ON secrets TO ann, bob, eve")
+        observing = cluster.connect(0, observer)
         before = cpu_seconds(cluster.pid)
         for session in [cluster.connect(0, role) for role in roles * 3]:
             threading.Thread(target=outcome, args=(session, slow_to_plan()), daemon=True).start()
         until(lambda: cpu_seconds(cluster.pid) > before + 5, 180, "the planning")
-        found = within(60, lambda: outcome(cluster.admin, "SELECT count(*) FROM secrets"))
+        found = within(60, lambda: outcome(observing, "SELECT count(*) FROM secrets"))
         assert found == [(1,)], f"it gave {found}"
 
 
@@ -121,6 +122,12 @@ def statements_of_one_role_that_are_slow_to_plan_leave_a_thread_for_others():
 def statements_of_two_roles_that_are_slow_to_plan_leave_a_thread_for_others():
     """F-112."""
     assert_served_beside_slow_planning("ann", "bob")
+
+
+@case
+def the_role_silt_is_served_whoever_is_slow_to_plan():
+    """F-112."""
+    assert_served_beside_slow_planning("ann", "bob", observer="silt")
 
 
 # X-135

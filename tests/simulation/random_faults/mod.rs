@@ -177,6 +177,9 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
+    if seed % 2 == 1 {
+        settings.log.pledge_after = Duration::ZERO;
+    }
     let has_history = mix == ClientMix::WithHistory;
     // Rollups are saved only if history is kept.
     if has_history || (has_rollups && seed >= 40) {
@@ -342,7 +345,6 @@ fn settings(random: &mut StdRng) -> ClusterSettings {
     delta.budget_bytes = sometimes(40_000, delta.budget_bytes);
     delta.queue_bytes = sometimes(4000, delta.queue_bytes);
     delta.staged_memory_bytes = sometimes(0, delta.staged_memory_bytes);
-    log.pledge_after = ms(random, &[0, 20_000]);
     settings
 }
 
