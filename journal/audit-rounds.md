@@ -2,6 +2,45 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The fifteenth round
+
+This round audited pledges, fast failover, the faster commit, bins and thresholds, pools, the history of queries, erasure, Kafka, and backups under faults. Its auditor wrote none of them. It had five cores of a machine whose load was 30 to 320.
+The *first* build is `ec11bbf8`, and the *second* `e9eb4a23`. It added P115 to P126, [`zones.py`](../tests/audit/zones.py), [`bystanders.py`](../tests/audit/bystanders.py) and [`remains.py`](../tests/audit/remains.py).
+Each of the faults in [`absences.py`](../tests/audit/cuts/absences.py) counts once, though it has several kills and cuts.
+
+| build | script | seed | faults | how many | operations | result |
+|---|---|---|---|---|---|---|
+| first | `netfaults.py` | 9101 | Usual, with `--history`. The fourteenth round had used this seed too. | 14 | 32,880 | Both records passed. The ending took the history of queries for garbage. |
+| first | `zones.py` | 9201 | Cuts and kills, with Kafka and no pledges. | 7 | 14,095 | passed |
+| second | `netfaults.py` | 9101 | As before, with pledges, a small ring and a filtered feed. | 16 | 44,638 | **A query node took no more logins.** The rest passed. |
+| second | `netfaults.py` | 15102 | Restarts, with a slow lender. Stopped once it had hung. | 7 | | **The same,** on several nodes. |
+| second | `netfaults.py` | 15103 | Usual, with those three settings and no lending. | 13 | 55,576 | passed |
+| second | `zones.py` | 9202 | Usual, with Kafka. | 14 | 51,343 | passed |
+| second | `zones.py` | 9203 | `broken_pledge`, while revocations were deleted. | 2 | | The log went back, as it must then, and its nodes stopped. |
+| second | `zones.py` | 9204 | `broken_pledge` and `crash_in_erasure`. | 8 | 53,206 | passed |
+| second | `zones.py` | 15205 | Usual, with Kafka. | 19 | 67,073 | passed |
+| second | `zones.py` | 15206 | Cuts and pauses, with `--automatic`. | 24 | 62,081 | passed |
+| second | `zones.py` | 15207 | `--sabotage rows`. | | | The checks noticed each harm. None is aimed at `ranges` or `topics`. |
+| second | `zones.py` | 15208 | Kills, twins and moves of tablets, with eager splits and no lending. | 18 | 100,508 | passed |
+
+**In no run was an acknowledged write lost or an answer wrong,** but by sabotage. The seven new trials held. Some 200 statements about rights and passwords were also tried once.
+
+It found these, and their authors fixed each within the round:
+
+- **A query node that loaded its share deadlocked when a lender was busy.** Its open sessions went on, and its `/status` said `up`, but it sent no heartbeat and took no login. Two stacks showed the lock that `05004d04` mends. Its author had found it first.
+- The history kept a bucket's key that a refused `COPY … CREDENTIALS` had named.
+- A session that had run `SET ROLE` was shown, with its statements, to that role and all its members.
+- With `silt` in its search path, an ordinary role was refused `query_history`.
+- The page on zones implied that the log goes on when the absent node returns after another's loss. It does so only if that node has not restarted.
+
+What failed in the audit itself:
+
+- **The ending expected an empty bucket,** but `silt.query_history` cannot be dropped, and revocations stay for ever. It now stops and empties the history, and then allows the same four objects as before. It does not count revocations, and requires that none is deleted.
+- **No older client sent a whole transaction in one piece,** so none would have been run on a cached catalog. `hasty` and `trails` do, and in each run several hundred blind writes met newer DDL and were begun again.
+- **No automatic rollup was made in 9204,** whose table was too small. In 15206, 1,682 of 2,017 compared queries were planned with one.
+
+**Not audited:** five voters, pools under faults, restores in place, MySQL, Debezium itself, faults of Kafka's brokers, the console over TLS, a tree of many files, and every figure of speed. Nor did this round run the probes, `silt chaos`, the simulation or the differential tests.
+
 ## The fourteenth round
 
 This round audited rollups, batches by key, cached plans, the lasting cache, history and PostgreSQL sources. Its auditor wrote none of them. It had six cores of a machine whose load was 10 to 250.

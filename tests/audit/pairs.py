@@ -275,11 +275,16 @@ TRIALS = [
     a_mirrors_rollup_is_at_one_commit_while_zones_fail,
 ]
 
-if __name__ == "__main__":
+
+def run_trials(*trials):
     isolate()
     verdicts = []
-    for trial in TRIALS:
+    for trial in trials:
         if trial.__name__ in (sys.argv[1:] or [trial.__name__]):
             verdicts.append(verdict_of(trial))
             print(trial.__name__, *verdicts[-1])
     raise SystemExit(not verdicts or any(verdict != "holds" for verdict, _ in verdicts))
+
+
+if __name__ == "__main__":
+    run_trials(*TRIALS)

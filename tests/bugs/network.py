@@ -82,7 +82,7 @@ class Session:
                         self.notices.append(body.decode())
                     case b"K":
                         self.key = body
-                    case b"G":
+                    case b"G" if copy_data is not None:
                         self.socket.sendall(message(b"d", copy_data) + message(b"c"))
                     case b"E":
                         fields = {field[:1]: field[1:].decode() for field in body.split(b"\0") if field}
@@ -163,6 +163,10 @@ class Node:
     def ip(self):
         return self.machine.ip
 
+    @property
+    def zone(self):
+        return (int(self.name.split("-")[-1]) - 1) % 3
+
     def is_running(self):
         return bool(self.process) and self.process.poll() is None
 
@@ -184,6 +188,8 @@ class Node:
             line += ["--listen", "0.0.0.0:5500", "--advertise", self.ip, "--memory", f"{MEMORY_MIB}MiB"]
             settings = [setting for setting in cluster.settings if SILT == LATEST or not setting.startswith(NEWER_SETTINGS)]
             line += ["--allow-location", "s3://audit", *(f"--set={setting}" for setting in settings)]
+            if cluster.has_zones:
+                line += ["--zone", f"zone-{self.zone}"]
             if cluster.skewed:
                 environment |= {"FAKETIME_TIMESTAMP_FILE": str(self.clock), "FAKETIME_CACHE_DURATION": "1", "DONT_FAKE_MONOTONIC": "1"}
                 line = ["env", "LD_PRELOAD=" + glob.glob("/usr/lib/*/faketime/libfaketime.so.1")[0], SILT, *line]
@@ -216,12 +222,12 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, deltas=2, queries=3, settings=(), calm_store=True, skewed=False):
+    def __init__(self, deltas=2, queries=3, settings=(), calm_store=True, skewed=False, has_zones=False):
         self.dir = Path(tempfile.mkdtemp(prefix="silt-net-"))
         (self.dir / "disks").mkdir(parents=True)
         # With history the collector would delete nothing, and so could make no mistake.
         self.settings, self.calm_store, self.skewed = ["history.retention=0s", *settings], calm_store, skewed
-        self.rules = {}
+        self.rules, self.has_zones = {}, has_zones
         sh("ip", "-batch", "-", input="link add br0 address 02:00:00:00:00:01 type bridge\naddress add 10.77.0.1/24 dev br0\nlink set br0 up\n")
         self.numbers, self.everyone, self.nodes = itertools.count(2), [], []
         self.store = self.node("store", "store")

@@ -116,6 +116,8 @@ def check_at_rest(cluster, nemesis, keeps_history):
         with contextlib.suppress(OSError):
             (cluster.dir / f"{node.name}.metrics").write_text(node.get("/metrics"))
 
+    # The history of queries is a table too. It cannot be dropped, so it is stopped here, and emptied with the others.
+    cluster.settings.append("query_history.retention=0s")
     # Whatever was held only by a cache is now lost.
     for node in cluster.nodes:
         node.kill()
@@ -129,19 +131,28 @@ def check_at_rest(cluster, nemesis, keeps_history):
     if eventually(cluster, "P6", nodes_that_are_not_up_after_a_cold_start) and (after := contents(ip)) != before:
         cluster.violate("P6", f"a cold start changed {[(table, row, after.get(table)) for table, row in before.items() if after.get(table) != row]}")
 
+    def objects():
+        """The revocation of a pledge must stay for ever."""
+        return [name for name in cluster.objects() if "revoked/" not in name]
+
     def objects_that_outlive_every_table():
-        return len(left := cluster.objects()) > 4 and f"{len(left)}, such as {list(left)[:8]}"
+        return len(left := objects()) > 4 and f"{len(left)}, such as {list(left)[:8]}"
 
     def objects_besides_the_manifests_of_history():
         kept = {f"{int(lsn):016}" for [lsn] in ask(ip, "SELECT lsn FROM silt.snapshots ORDER BY lsn DESC OFFSET 1")}
-        left = [name for name in cluster.objects() if not (name.endswith(".manifest") and name.split("/")[-2] in kept)]
+        left = [name for name in objects() if not (name.endswith(".manifest") and name.split("/")[-2] in kept)]
         return len(left) > 4 and f"{len(left)}, such as {left[:8]}"
 
     ask(ip, f"DROP TABLE {', '.join(before)} CASCADE")
+    if ask(ip, "SELECT 1 FROM silt.query_history LIMIT 1"):
+        ask(ip, "DELETE FROM silt.query_history")
+        ask(ip, "VACUUM FULL silt.query_history")
     if keeps_history:
         # The tables' expiry brings one more checkpoint, and only then does the one before it begin to age.
         eventually(cluster, "P59", objects_besides_the_manifests_of_history)
     eventually(cluster, "P59", objects_that_outlive_every_table)
+    if gone := {name for name in cluster.versions if "revoked/" in name} - set(cluster.objects()):
+        cluster.violate("P115", f"revocations were deleted: {gone}")
 
 
 def sabotage(cluster, workload):
