@@ -58,6 +58,9 @@ At 400,000 changes a second we have only single runs, of an optimised build with
 | The same, after a delta node of another zone had fallen far behind. | 0.48 | over 4 | 3.57 |
 | The same, in the first run. | **refused for over 20** | 0.60 | 0.56 |
 
+A last run had delta nodes of 6 GiB, a million orders, and a load average of about 45. The leader's zone was paused twice, for gaps of 1.04, 0.88 and 1.18 s, and of 1.03, 1.03 and 1.13 s. Whole dashboards took up to 1.84 s.
+When it was killed they were 0.48, 0.44 and 0.70 s. **So queries still miss 0.5 s after a zone is killed at the full stream,** on cores where an undisturbed dashboard takes 0.2 to 0.4 s. We did not trace where that time goes.
+
 **The refusals.** We did not record their message, and they did not recur, so their cause is inferred. A delta node that takes on a tablet shows as `starting`, and a later run had two in that state under the stream. If its partner
 is then lost, no replica counts as serving, and the lost node's last figures bind writers, with everything that has been written since added to them. The rebuilding of a lost zone's tablets would bring that about
 by itself. Now a replica that still gives figures stands in for an absent one. `a_lost_delta_nodes_budget_does_not_bind_while_its_partner_takes_on_a_tablet` failed before that.
