@@ -89,20 +89,32 @@ impl Cluster {
         cluster
     }
 
+    /// The same, with a whole thousand ports, since the nodes of other pools than the default one take the highest.
+    pub async fn with_room_for_pools(options: &[&str]) -> Self {
+        let claim = || claim_one_of([10_000, 11_000].into_iter());
+        let cluster = Self::prepare_in(Some(TURNS.acquire().await.unwrap()), options, claim).await;
+        cluster.up().await;
+        cluster
+    }
+
     /// A folder and ports, with nothing running yet.
     pub async fn prepare(options: &[&str]) -> Self {
-        Self::prepare_in(Some(TURNS.acquire().await.unwrap()), options).await
+        Self::prepare_in(Some(TURNS.acquire().await.unwrap()), options, claim_ports).await
     }
 
     /// The same for a test's further cluster, which shares this one's turn.
     pub async fn prepare_another(&self, options: &[&str]) -> Self {
-        let mut another = Self::prepare_in(None, options).await;
+        let mut another = Self::prepare_in(None, options, claim_ports).await;
         another.variables.clone_from(&self.variables);
         another
     }
 
-    async fn prepare_in(turn: Option<SemaphorePermit<'static>>, options: &[&str]) -> Self {
-        let (port, ports) = eventually("free ports", async || claim_ports()).await;
+    async fn prepare_in(
+        turn: Option<SemaphorePermit<'static>>,
+        options: &[&str],
+        claim: fn() -> Option<(u16, TcpListener)>,
+    ) -> Self {
+        let (port, ports) = eventually("free ports", async || claim()).await;
         let dir = tempfile::Builder::new().prefix("silt-test-").tempdir().unwrap().keep();
         let janitor = std::process::Command::new("sh")
             .args(["-c", r#"read _; "$0" down --now --dir "$1"; rm -rf "$1""#, SILT])
@@ -287,9 +299,13 @@ fn print_logs(dir: &Path) {
 /// consoles, so five fit in a thousand. Whoever listens on P + 99 owns them, which holds across processes and ends with its owner. All are below
 /// the range that the kernel hands to outgoing connections.
 fn claim_ports() -> Option<(u16, TcpListener)> {
-    let listen = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
     let thousands = [7000, 8000, 9000, 2000, 3000, 4000];
-    thousands.into_iter().flat_map(|first| (first..first + 500).step_by(100)).find_map(|port| {
+    claim_one_of(thousands.into_iter().flat_map(|first| (first..first + 500).step_by(100)))
+}
+
+fn claim_one_of(mut first_ports: impl Iterator<Item = u16>) -> Option<(u16, TcpListener)> {
+    let listen = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
+    first_ports.find_map(|port| {
         let claim = listen(port + 99)?;
         // Connecting, unlike listening, cannot get in the way of the node that is about to take the port.
         let taken = |port| std::net::TcpStream::connect(("127.0.0.1", port)).is_ok();

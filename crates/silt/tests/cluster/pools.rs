@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::harness::{Cluster, check, connect, eventually, rows};
-use crate::warming::{assert_is_warm, with_events};
+use crate::warming::{NO_SPLITS, assert_is_warm, fill_with_events};
 
 const TASKS: &str = "silt_query_tasks_total";
 const SHARE: &str = "silt_cache_share_bytes";
@@ -17,7 +17,7 @@ async fn client_of(cluster: &Cluster, node: &str) -> Client {
 
 #[tokio::test]
 async fn a_query_runs_only_in_its_clients_pool_and_any_pool_can_be_scaled_to_none() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::with_room_for_pools(&[]).await;
     let load = "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t SELECT * FROM generate_series(1, 1000)";
     rows(&cluster.client(0).await, load).await;
     cluster.silt(&["scale", "--pool=etl", "2"]).await;
@@ -56,7 +56,8 @@ async fn a_query_runs_only_in_its_clients_pool_and_any_pool_can_be_scaled_to_non
 
 #[tokio::test]
 async fn a_pool_warms_only_what_its_own_clients_read_and_remembers_that_with_no_nodes() {
-    let (cluster, _) = with_events(&["--query-nodes=1"]).await;
+    let options = ["--query-nodes=1", "--store=emulator", "--calm", NO_SPLITS];
+    let (cluster, _) = fill_with_events(Cluster::with_room_for_pools(&options).await).await;
     cluster.silt(&["scale", "--pool=etl", "1"]).await;
     let (narrow, wide) =
         ("SELECT count(*) FROM events WHERE kind = 1", "SELECT count(*) FROM events WHERE sin(unread) > 0");

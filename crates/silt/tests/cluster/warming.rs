@@ -7,7 +7,7 @@ use crate::scans::{NO_TOP_UPS, counters};
 
 const CALM_STORE: [&str; 2] = ["--store=emulator", "--calm"];
 /// A split would replace the files while a node is loading them, and it would rightly fetch those rows twice.
-const NO_SPLITS: &str = "--set=fold.max_tablets=2";
+pub const NO_SPLITS: &str = "--set=fold.max_tablets=2";
 /// Enough for a table to be spread over the nodes.
 const ROWS: u64 = 2_400_000;
 const MISSES: [&str; 3] = ["store_bytes", "delta_bytes", "cache_misses"];
@@ -21,12 +21,15 @@ async fn add_events(client: &Client, times: std::ops::Range<u64>) {
     rows_with_retry(client, "CHECKPOINT").await;
 }
 
-pub async fn with_events(options: &[&str]) -> (Cluster, Client) {
+async fn with_events(options: &[&str]) -> (Cluster, Client) {
     with_events_that_may_split(&[&[NO_SPLITS], options].concat()).await
 }
 
 async fn with_events_that_may_split(options: &[&str]) -> (Cluster, Client) {
-    let cluster = Cluster::with(&[&CALM_STORE[..], options].concat()).await;
+    fill_with_events(Cluster::with(&[&CALM_STORE[..], options].concat()).await).await
+}
+
+pub async fn fill_with_events(cluster: Cluster) -> (Cluster, Client) {
     let client = cluster.client(0).await;
     let columns = "id BIGINT PRIMARY KEY, at BIGINT, kind INT, amount BIGINT, unread DOUBLE PRECISION";
     rows(&client, &format!("CREATE TABLE events ({columns}) WITH (order_by = 'at', tablets = 2)")).await;
