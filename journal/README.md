@@ -39,6 +39,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [A steward that remembers nothing](stateless-steward.md)
 - [Which files to merge](compaction-policy.md), and [what a rewritten row costs](rewrite-speed.md)
 - [Folding a large delta in steps](folding-in-steps.md): what held a tablet for 26 s, and what stalled the log
+- [Pacing writers by what is left to apply](pacing-writers.md)
 - [The first load](first-load.md), [loading a table from files](bulk-load.md), and [two thousand tables](two-thousand-tables.md)
 
 **Reading**
@@ -61,6 +62,8 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark
 - [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
 - [Who gives way when queries want more than the cores](who-gives-way.md)
+- [Pools](pools.md)
+- [A small fleet that loses a node, or is offered too much](riding-out-a-loss.md), and the next run on many machines
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md), [plans that fell off a cliff](no-cliffs.md), and [the memory that a query did not count](uncounted-memory.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 - [Lists of functions, and edge values](lists-of-functions.md)

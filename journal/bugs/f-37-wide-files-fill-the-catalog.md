@@ -23,6 +23,21 @@ In an independent review, each file with full bounds added about 12 kB to a quer
 Bounds that a filter has used take more, since they are also kept decoded.
 Only a catalog that can leave memory, or a limit on files, would end that.
 
+**Third fix.** A node decoded a file's bounds again for each catalog and manifest that it read, and the leader holds up to six. Equal lists now share their memory. Apart from that, a scan finds its files in
+[a tree of the sort key's bounds](../../crates/scan/src/reader/file_tree.rs), and a look-up by their ids. These are one run each of `tests/stress/many_files.py`, with 35,000 files of full bounds, on a busy machine.
+The first three rows are the sharing's, and the last two the tree's, though other work landed between the two builds.
+
+| | limit | before | after |
+|---|---|---|---|
+| the log's leader at its peak, MiB | 1,340 | **1,621** | 1,247 |
+| a delta node | 1,024 | **1,305** | 877 |
+| the query node | 1,024 | 957 | 617 |
+| the query node's CPU for a scan of three files, ms | | 27.2 | 1.1 |
+| and for a look-up | | 5.1 | 2.3 |
+
+The bug stays open, since nothing bounds the files. Each checkpoint still encodes the whole catalog several times. A budget of 1 KiB would shrink those too, but a table of 100 numbers would lose bounds.
+A delta node still walks its tablet's files to count their tombstones, and so do the planner's estimate of a column's distinct values and each pass of warming.
+
 **Cost.** A filter on a column that did not fit prunes blocks but not files, and the planner estimates it without bounds. An older build would misread such a list, so this is data version 15.
 Storing or sending a file's entry decodes its list first. That has not been timed. A group that has been used is held in both forms.
 
