@@ -32,14 +32,14 @@ Each block's second holder fetches it from its owner, straight onto its disk.
 
 ## Results
 
-These are from `tests/stress/small_fleet.py`, with optimised builds, on a machine whose load was about 150. Each is **one run**, and admission and the disk's copy were not measured apart.
+These are from `tests/stress/small_fleet.py`, with optimised builds, on a machine whose load was about 150. The surge has three runs of the new build, and **every other figure is one run, not five**. Admission and the disk's copy were not measured apart.
 
 | | before | after |
 |---|---|---|
-| Offered twice its capacity: the part of that capacity which is answered within 3 s | 31% | 111% |
-| the slowest answer, and the slowest refusal, in s | 19.1; 0.01 | 3.5; 0.01 |
+| Offered twice its capacity: the part of that capacity which is answered within 3 s | 31% | 111%, 94% and 101% |
+| the slowest answer, and the slowest refusal, in s | 19.1; 0.01 | 3.5; 0.02 |
 | A node restarts with its disk: scans and local queries that are in time | | 93%; 93% |
-| It comes back without its disk | 82%; 90% | |
+| It comes back without its disk | 82%; 90% | The one run did not end, on a build with the deadlock below. |
 
 Capacity is measured for 10 s just before each, and the machine's load moves it, which is how a run can pass 100%. The old build's restart is left out, because it found a capacity of 0.6 queries a second in place of 17.
 
@@ -50,6 +50,28 @@ if the leader has the same address for it. Making each wait for its check before
 
 **The first `elastic` run on one machine found a deadlock in that work.** The test for being 5 s behind locks the queue of runs, and was called with it locked whenever a lender said that it was busy.
 Three of six joiners stopped answering. No test of warming had a busy lender, and now one has.
+
+**With that mended, `elastic` on one machine still fails, in its last phase.** This is one run with phases of 90 s, half of those defined, on nine cores of a busy machine. The 3,056 answers that were replayed were right.
+
+```
+silt bench --orders 8000000 --rate 8000 --sources 16 --tables 20 --run elastic --seed 3970398740 --warm-up 10 --measure 360 --check-one-in 5 \
+    -- --query-memory 1GiB --delta-memory 2GiB
+```
+
+| query nodes | 8 | 24 | 2 again |
+|---|---|---|---|
+| The change took, s | 6.2 | 5.0 | 4.9 |
+| Dashboard p99, with a kill and a pause, ms | 243 | 375 | **timed out** |
+| Its middle third against its last | **349; 114** | 362; 407 | **timed out; 39,841** |
+
+One of the two was killed 2 s after the shrink, and was ready only 64 s later. Meanwhile nearly every dashboard was refused for want of the store, which gave its 50 reads a second. The stream then fell short in four periods.
+We read no metrics, and did not run the old build, so this cause is only inferred. A shrink waits for the new shares, but not for any copy of them on disk, and the first pass for second copies comes up to 10 s later.
+So half of the blocks were in no cache. Queries then fetch a few columns at a time, ahead of the paced loader. Two things to try:
+
+1. Load the second copies under the *next* roster, before it is promoted, while the leavers can still lend them.
+2. While the store throttles, have a query that misses a hot block fetch all of its hot columns.
+
+**Make this run pass before borrowing machines.** `rescale` and `slow-node` have not been run with these changes, so what turns and slower lending each gain is not known.
 
 **The question that only many machines can answer:** do eight nodes keep a p99 under 3 s while they lend gigabytes to fifty, and after one is killed? On one machine a share is tens of megabytes, lending takes no
 link, and joiners take the cores of those that serve. The same run shows whether 200 nodes answer 18 times the dashboards of 8, and whether the calls to the delta still follow the queries.
