@@ -5,7 +5,7 @@ What each round ran and found, the latest first. Every auditor was a model. [The
 ## The fifteenth round
 
 This round audited pledges, fast failover, the faster commit, bins and thresholds, pools, the history of queries, erasure, Kafka, and backups under faults. Its auditor wrote none of them. It had five cores of a machine whose load was 30 to 320.
-The *first* build is `ec11bbf8`, and the *second* `e9eb4a23`. It added P115 to P126, [`zones.py`](../tests/audit/zones.py), [`bystanders.py`](../tests/audit/bystanders.py) and [`remains.py`](../tests/audit/remains.py).
+The *first* build is `ec11bbf8`, the *second* `e9eb4a23`, and the *third* `b9ca20d3`. It added P115 to P126, [`zones.py`](../tests/audit/zones.py), [`bystanders.py`](../tests/audit/bystanders.py) and [`remains.py`](../tests/audit/remains.py).
 Each of the faults in [`absences.py`](../tests/audit/cuts/absences.py) counts once, though it has several kills and cuts.
 
 | build | script | seed | faults | how many | operations | result |
@@ -22,8 +22,13 @@ Each of the faults in [`absences.py`](../tests/audit/cuts/absences.py) counts on
 | second | `zones.py` | 15206 | Cuts and pauses, with `--automatic`. | 24 | 62,081 | passed |
 | second | `zones.py` | 15207 | `--sabotage rows`. | | | The checks noticed each harm. None is aimed at `ranges` or `topics`. |
 | second | `zones.py` | 15208 | Kills, twins and moves of tablets, with eager splits and no lending. | 18 | 100,508 | passed |
+| second | `netfaults.py` | 15104 | Cuts, twins and disks, with `--history`, no recorder and no lending. | 11 | 27,550 | passed |
+| second | `netfaults.py` | 15105 | Losses of power and stalled logs, with no recorder and no lending. | 13 | 12,951 | passed |
+| third | `netfaults.py` | 15102 | As when it hung. | 17 | 14,657 | passed |
+| third | `netfaults.py` | 15106 | Usual. | 15 | 32,177 | passed |
+| third | `zones.py` | 15209 | Usual, with Kafka. | 13 | 31,014 | passed |
 
-**In no run was an acknowledged write lost or an answer wrong,** but by sabotage. The seven new trials held. Some 200 statements about rights and passwords were also tried once.
+**In no run was an acknowledged write lost or an answer wrong,** but by sabotage. The trials of `remains.py` held on the second build, and those of `bystanders.py` on the third. Some 200 statements about rights and passwords were also tried once.
 
 It found these, and their authors fixed each within the round:
 
@@ -38,8 +43,9 @@ What failed in the audit itself:
 - **The ending expected an empty bucket,** but `silt.query_history` cannot be dropped, and revocations stay for ever. It now stops and empties the history, and then allows the same four objects as before. It does not count revocations, and requires that none is deleted.
 - **No older client sent a whole transaction in one piece,** so none would have been run on a cached catalog. `hasty` and `trails` do, and in each run several hundred blind writes met newer DDL and were begun again.
 - **No automatic rollup was made in 9204,** whose table was too small. In 15206, 1,682 of 2,017 compared queries were planned with one.
+- **`crash_in_erasure` often misses.** Five of its 15 kills came as a draft appeared, and two left one behind. None of them dropped unsynced writes.
 
-**Not audited:** five voters, pools under faults, restores in place, MySQL, Debezium itself, faults of Kafka's brokers, the console over TLS, a tree of many files, and every figure of speed. Nor did this round run the probes, `silt chaos`, the simulation or the differential tests.
+**Not audited:** whatever came after `b9ca20d3`; five voters, pools under faults, restores in place, MySQL, Debezium itself, faults of Kafka's brokers, the console over TLS, a tree of many files, and every figure of speed. Nor did this round run the probes, `silt chaos`, the simulation or the differential tests.
 
 ## The fourteenth round
 
