@@ -72,7 +72,9 @@ async fn a_busy_table_is_followed_between_queries_and_old_snapshots_stay_exact()
     let read = "SELECT s, count(*), sum(n) FROM t GROUP BY s";
     let expected = |round: u32| [format!("r{round}|5000|{}", 5000 * round)];
     rows(&writer, &write(0)).await;
-    for round in 0..3 {
+    // A round has no following if the last one's fetched all that `old` reads, and had ended before the next write.
+    let (mut round, mut rounds_followed) = (0, 0);
+    eventually("three rounds with following", async || {
         let followed = async || cluster.metric("query-1", "silt_scan_followed_bytes_total").await;
         let before = followed().await;
         rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM t").await;
@@ -80,10 +82,14 @@ async fn a_busy_table_is_followed_between_queries_and_old_snapshots_stay_exact()
         // This makes the delta apply the write, and reads no column.
         rows(&writer, "SELECT count(*) FROM t").await;
         assert_eq!(rows(&old, read).await, expected(2 * round));
-        eventually("some following", async || (followed().await > before).then_some(())).await;
+        let following = eventually("some following", async || (followed().await > before).then_some(()));
+        rounds_followed += u32::from(tokio::time::timeout(std::time::Duration::from_secs(2), following).await.is_ok());
         assert_eq!(rows(&old, read).await, expected(2 * round));
         rows(&old, "COMMIT").await;
         assert_eq!(rows(&client, read).await, expected(2 * round + 1));
         rows(&writer, &write(2 * round + 2)).await;
-    }
+        round += 1;
+        (rounds_followed == 3).then_some(())
+    })
+    .await;
 }
