@@ -295,12 +295,12 @@ fn print_logs(dir: &Path) {
     }
 }
 
-/// A cluster of up to 30 query nodes uses only the hundred ports from P and the hundred from P + 500, but for its
-/// consoles, so five fit in a thousand. Whoever listens on P + 99 owns them, which holds across processes and ends with its owner. All are below
+/// A cluster of up to 30 query nodes uses only the hundred ports from P, from P + 200 and from P + 500, so two fit in a
+/// thousand. Whoever listens on P + 99 owns them, which holds across processes and ends with its owner. All are below
 /// the range that the kernel hands to outgoing connections.
 fn claim_ports() -> Option<(u16, TcpListener)> {
-    let thousands = [7000, 8000, 9000, 2000, 3000, 4000];
-    claim_one_of(thousands.into_iter().flat_map(|first| (first..first + 500).step_by(100)))
+    let thousands = [7..10, 2..5, 12..21].into_iter().flatten().map(|thousand| thousand * 1000);
+    claim_one_of(thousands.flat_map(|first| [first, first + 100]))
 }
 
 fn claim_one_of(mut first_ports: impl Iterator<Item = u16>) -> Option<(u16, TcpListener)> {
@@ -309,8 +309,7 @@ fn claim_one_of(mut first_ports: impl Iterator<Item = u16>) -> Option<(u16, TcpL
         let claim = listen(port + 99)?;
         // Connecting, unlike listening, cannot get in the way of the node that is about to take the port.
         let taken = |port| std::net::TcpStream::connect(("127.0.0.1", port)).is_ok();
-        // Another cluster's consoles may be at P + 30 or P + 530, which only a far larger cluster would need.
-        let own = [0..30, 50..99, 230..240, 500..530, 540..600].into_iter().flatten();
+        let own = [0..99, 230..260, 500..600].into_iter().flatten();
         (!own.map(|offset| port + offset).any(taken)).then_some((port, claim))
     })
 }
