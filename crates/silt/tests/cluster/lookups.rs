@@ -40,6 +40,12 @@ async fn reads(cluster: &Cluster) -> (u64, u64) {
     (stats["gets"].as_u64().unwrap(), stats["bytes_read"].as_u64().unwrap())
 }
 
+/// How many bytes the scans of each query node have asked the store for.
+async fn fetched_bytes(cluster: &Cluster) -> Vec<f64> {
+    let nodes = ["query-1", "query-2", "query-3"];
+    futures::future::join_all(nodes.map(|node| cluster.metric(node, "silt_scan_store_bytes_total"))).await
+}
+
 async fn look_up(client: &Client, keys: &[i64]) {
     let keys = Vec::from_iter(keys.iter().map(i64::to_string)).join(", ");
     let expected = format!("SELECT {COLUMNS} FROM unnest(ARRAY[{keys}]::bigint[]) k ORDER BY 1");
@@ -58,8 +64,10 @@ async fn a_cold_lookup_waits_for_the_store_once_and_reads_little() {
         let after = reads(&cluster).await;
         println!("key {key}: {} requests and {} bytes", after.0 - before.0, after.1 - before.1);
         assert!(after.1 > before.1 && after.1 - before.1 < 2_000_000);
+        let fetched = fetched_bytes(&cluster).await;
         look_up(&client, &[key]).await;
-        assert_eq!(reads(&cluster).await, after, "the pages should have been cached");
+        assert_eq!(fetched_bytes(&cluster).await, fetched, "the pages should have been cached");
+        assert!(reads(&cluster).await.1 - after.1 < 1000, "only the nodes' checks of their store may read it");
     }
 
     // Every byte that the look-up needs is asked for while the store answers nothing, so none depends on another.
