@@ -61,7 +61,7 @@ An origin held the whole catalog, with its files' bounds, and is never deleted. 
 ## Measurements
 
 One run, on nine cores of a machine whose load was about 250, with the emulator's default latencies and no stream. `orders` had 5 million rows in 40 files of 444 MB,
-and 1% of them had just been deleted. Every count was right. Nothing was run with 100 million.
+and 1% of them had just been deleted. Every count was right.
 
 | what | seconds |
 |---|---|
@@ -74,6 +74,9 @@ and 1% of them had just been deleted. Every count was right. Nothing was run wit
 | The same again | 3.2, of which 0.2 copying |
 | `silt check --from` | 0.9 |
 | `silt restore --from` to the emulator | 11.0, of which about 9 after the objects were in place |
+
+One run had 100 million orders under 400,000 changes a second, on an idle machine, with an optimised `dev` build of `b9ca20d3`. A `CLONE` of the present took 13.6 s, with its checkpoint. A backup of 11.0 GB to a folder
+in memory took 22.3 s. Acknowledgments had a p99 of 31 ms in the 50 s that held both. After the stream, a second backup copied 2.2 GB and took 4.8 s, and `silt check` found nothing damaged in 18.2 s. No restore was timed at that size.
 
 One run of the benchmark's stream with its 90 s of history (1 million orders, 20,000 changes a second, 240 s, no dashboards) ended with every table right. The bucket levelled
 off at about 530 MB and 155 objects. Acknowledgments had a median of 9 ms, but one period of 10 s had a p99 of 2 s, which fails rule 2. The machine was shared, and no run without history
