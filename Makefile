@@ -8,7 +8,7 @@ ifneq ($(word 2,$(shell PATH="$(PATH)" rustc --version 2>/dev/null)),$(RUST))
 export RUSTUP_TOOLCHAIN := $(RUST)
 endif
 
-.PHONY: test quick formats settings fuzz lint tools compare oracle regress dbt-suite tpch tpcds
+.PHONY: test quick formats settings fuzz lint tools compare oracle regress dbt-suite tpch tpcds everyday
 
 # For example: make test SUITES="unit edges". tools/suites/suites.py lists them.
 test: tools
@@ -73,3 +73,8 @@ tpcds: tools
 	.venv/bin/pip install --quiet --disable-pip-version-check duckdb-extension-tpcds==2.0.0
 	cargo build --workspace --locked --bin silt
 	.venv/bin/python tests/differential/tpcds.py target/debug/silt $(OPTIONS)
+
+# Analysts' everyday queries, timed against DuckDB. For example: make everyday OPTIONS="--query-nodes 4 --only cliffs"
+everyday: tools
+	cargo build --workspace --locked --release --bin silt
+	.venv/bin/python tools/everyday/everyday.py target/release/silt $(OPTIONS)

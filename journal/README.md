@@ -24,6 +24,9 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Copies that mend](copies-that-mend.md): hidden tables, what DDL may have done, and where a password is kept
 - [Following MySQL](following-mysql.md): GTIDs in one number, and DDL that is not parsed
 - [Following Kafka](following-kafka.md): offsets in the log, and what partitions and repeats do to large values
+- [MySQL's cascades and XA transactions](mysqls-cascades.md): replaying what the log lacks
+- [What Debezium changes](what-debezium-changes.md), and what gives it away
+- [Sending a million rows](sending-rows.md), until the client is the limit
 - [The speed of sources](speed-of-sources.md): against pg_recvlogical, and 800 at once
 - [Reading `COPY`](copy-and-buffers.md), and [a session that nothing can hurt](sessions.md)
 - The log: [recovery](log-recovery.md), [admission](log-admission.md) and [speed](log-speed.md)
@@ -33,7 +36,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Unnesting any subquery](unnesting-subqueries.md)
 - [Where an acknowledgment waits](acknowledgment.md), [the single log's ceiling](log-ceiling.md), and [the leader's link](the-leaders-link.md) with 200 nodes
 - [Writes that arrive together](pipelined-writes.md), [one wait for a commit](one-wait-for-a-commit.md), and [the log at a million changes a second](a-million-changes.md)
-- The delta: [the cost of apply](the-cost-of-apply.md), [apply in bulk](apply-in-bulk.md), [threads and memory](threads-and-memory.md), [packs and rebuilds](packs-and-rebuilds.md), and [memory that does not follow the base](bounded-memory.md)
+- The delta: [the cost of apply](the-cost-of-apply.md), [apply in bulk](apply-in-bulk.md), [threads and memory](threads-and-memory.md), [the allocator](the-allocator.md), [packs and rebuilds](packs-and-rebuilds.md), and [memory that does not follow the base](bounded-memory.md)
 
 **Rewriting**
 - [A steward that remembers nothing](stateless-steward.md)
@@ -55,16 +58,21 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Materialized views](materialized-views.md), from the plain difference of two snapshots
 - [Keeping rollups](rollup-upkeep.md) at the cost of what changed, and [serving them](serving-rollups.md) with less waiting and less CPU
+- [The viewers' tail](the-viewers-tail.md): what a reader of a rollup waits for
 - [Queries of the table use its rollups](view-matching.md)
 - [Ranges, maximums and windows](what-was-still-scanned.md) that rollups had left to scans
+- [The model run at its real size](the-model-run.md): 2 billion orders on eight cores, and why it failed
+- [Value indexes](value-indexes.md), which did not pay
 - [Silt's own rollups](automatic-rollups.md), for the queries that recur
 - [A rollup's cells](rollup-cells.md): sorted runs of narrow columns, and [saving them](saved-rollups.md) at kept checkpoints
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark
 - [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
 - [Who gives way when queries want more than the cores](who-gives-way.md)
 - [Pools](pools.md)
+- [Everyday queries under a stream](everyday-queries-under-a-stream.md): how `visits` asks and checks them
 - [A small fleet that loses a node, or is offered too much](riding-out-a-loss.md), and the next run on many machines
-- [Joins of big tables, and TPC-H](joins-by-key-filters.md), [plans that fell off a cliff](no-cliffs.md), and [the memory that a query did not count](uncounted-memory.md)
+- [Joins of big tables, and TPC-H](joins-by-key-filters.md), [plans that fell off a cliff](no-cliffs.md), [joins that spill](joins-that-spill.md), and [the memory that a query did not count](uncounted-memory.md)
+- [Everyday queries](everyday-queries.md): windows, top rows, percentiles, distinct counts and JSON fields
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 - [Lists of functions, and edge values](lists-of-functions.md)
 - [A scale for each value](plain-numeric.md): plain `NUMERIC`, in place of the tracing of digits
@@ -89,6 +97,7 @@ Many early figures come from a machine that was busy with other work, and say so
 
 **Measuring**
 - [Two billion rows, and two hundred nodes](two-hundred-nodes.md), and [the cost of a larger fleet](cost-of-a-larger-fleet.md)
+- [The third round on 200 nodes](copies-starve-the-folds.md), in which copies of files starved the folds
 - [The morning rush: 8 to 200 query nodes and back](morning-rush.md), in two rounds, and [why its changes were noticed](unnoticed-changes.md)
 - [Look-ups by key, idle nodes and the autoscaler](look-ups.md), and [copies of files on the query nodes' disks](copies-of-files.md)
 - [Adding up a block by its own codes](block-totals.md), and [the fixed costs of a query](fixed-costs.md)
@@ -148,6 +157,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-201: Old marks stay after the leader has been on a copy](bugs/a-201-old-marks-stay.md)
 - [A-202: A stranger's table of the same name opens a dropped table's past](bugs/a-202-a-strangers-table-opens-the-past.md)
 - [A-204: A commit to a lost temporary table gets 42P01](bugs/a-204-a-lost-temporary-table.md)
+- [A-205: A flood of connections cuts a slow login short (open)](bugs/a-205-a-flood-of-logins.md)
+- [A-206: Two roles' statements can keep every thread that plans queries (open)](bugs/a-206-two-roles-take-every-planning-thread.md)
+- [A-207: A cascade from a table with system versioning leaves deleted rows in the mirror](bugs/a-207-a-cascade-from-a-versioned-table.md)
+- [A-208: A parent with a compressed column stops its child's source (open)](bugs/a-208-a-parent-with-a-compressed-column.md)
+- [A-209: `percentile_disc` and `mode` of a `JSONB` get `42883` (open)](bugs/a-209-percentiles-of-jsonb.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -252,7 +266,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [F-100, F-101, F-102: `> ALL`, `mode` and `NULLS FIRST` mistake a row's null fields](bugs/f-100-null-fields-in-any-and-mode.md)
 - [F-110: Thirty nested subqueries keep a thread for ever](bugs/f-110-nested-subqueries-never-end.md)
 - [F-111: `GROUP BY 1, 1, 1, …` takes a node far past its memory](bugs/f-111-copies-of-a-named-item.md)
-- [F-112: The planning of an absurd query goes on after its cancel (open)](bugs/f-112-planning-that-goes-on.md)
+- [F-112: The planning of an absurd query goes on after its cancel](bugs/f-112-planning-that-goes-on.md)
 - [F-113, F-114: `median`, `strpos` and `concat` go on after their cancel](bugs/f-113-median-and-strpos.md)
 - [F-115, F-117: A deep or a large plan fails in stages](bugs/f-115-deep-and-large-plans-in-stages.md)
 - [F-116: Nanoseconds before 1970, and list views, are loaded with other values](bugs/f-116-nanoseconds-and-list-views.md)

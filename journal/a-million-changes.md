@@ -36,6 +36,12 @@ These are one run each of release builds on a quiet machine, where all nodes and
 **None of these rates is held.** The nodes took at most 15 of their 24 cores. The likely limit is the disk, which takes 1 GB/s in bursts and then about 450 MB/s: at two million, the three logs alone would write 440.
 That is why the columns stay, although they cost CPU. Separate disks have not been tried.
 
+**Why 35 s?** One guess is that the delta then outgrows `delta.chunk_memory_bytes`, which is at most 2 GiB however large the node. With the disks in memory, nine cores held 600,000 changes a second for 45 s, on 6.2 cores
+with 64 MiB for chunks and on 6.5 with 1 GiB, once each. So spilling costs no CPU to speak of. But past the limit each replica spilled 80 MB a second, as much as with no memory at all. At a million that is about 270 MB a second more,
+on a disk that is already near its limit. That fits the stall, but does not prove it. Not built: letting chunks borrow what `delta.unspillable_bytes` leaves unused.
+
+**The feed** fetched a page and unpacked it in turn, which between VMs took 50 and 30 ms, and held a load to 1.2 million rows a second. The next page is now fetched first, and a large one is unpacked on four threads. That was not timed by itself.
+
 ## Slow updates
 
 At two million changes a second, the state machine's 32 MiB of keys cover under two seconds. A slower `UPDATE` redid all its rows, or read the log since its snapshot: gigabytes, through one query node.

@@ -2,6 +2,27 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The sixteenth round
+
+This round audited spilled joins, the quicker operators, large results and MySQL's cascades. Its auditor wrote none of them. The build is `13df1255`, on a machine whose load passed 300. It added P127 to P134.
+
+| script | seeds | result |
+|---|---|---|
+| `zones.py --kafka` | 16201 to 16203 | passed |
+| `netfaults.py`, the first with `--history` | 16101 to 16103 | passed, with 3, 14 and 12 faults |
+| `silt chaos`, for 90 s | 16301, 16302 | passed, with 63 faults |
+| `compare.py` | 1610000 to 1610031 | 29,044 of 32,000 were compared, and none differed. |
+| `shapes.py` | 1620000 to 1620039 | 34,426 of 40,000 were compared. One differed, by PostgreSQL's own fault with `row_number()` under `LATERAL`. |
+| `spilled_joins.py` | 16401 | **Failed:** one query of 100 got `53200` in an aggregate. |
+| `operators.py` | | Of 471 queries, 12 were refused and one met A-209. |
+| `pairs.py`, `interruptions.py`, `cascades.py` | | held |
+
+On earlier builds it found A-207, a wrong mirror that is fixed, and A-208 and A-209, which are open.
+
+A Kafka record's outcome is always `unknown` by design, since it may reach Silt at any later time. `--sabotage topic` showed that the last comparison notices a deleted row that returns. That run was cut off before its reads were checked.
+
+**Not done:** the rest of 500,000 random queries, the upgrade under load, and the probes. The sweep of versioned buckets was only read.
+
 ## The fifteenth round
 
 This round audited pledges, fast failover, the faster commit, bins and thresholds, pools, the history of queries, erasure, Kafka, and backups under faults. Its auditor wrote none of them. It had five cores of a machine whose load was 30 to 320.

@@ -53,8 +53,27 @@ A node has one listing under way. Callers that arrive meanwhile share the next, 
 the call must be seen. With a store that takes a second, 101 callers made two listings. We did not time this apart on MinIO.
 
 The sweep after each checkpoint listed all of `checkpoints/`. It now lists from the checkpoint before, and remembers the names that it
-spared. Over 200 simulated checkpoints no listing passed ten markers. The sweep of the whole bucket still walks everything, since
-only it can find an upload that landed late. It now has its own loop, so no other collection waits for it. The check that a store is whole
+spared. Over 200 simulated checkpoints no listing passed ten markers. The sweep of the whole bucket has its own loop, so no other collection waits for it. The check that a store is whole
 reads each object by name.
 
 A restore that has no log knows no mark, and must list the line from its start once.
+
+## The sweep of the whole bucket
+
+It still walked every marker every ten minutes, since only it finds an upload that landed late.
+
+| option | verdict |
+|---|---|
+| Sweep less often as it gets slower. | Each listing would still grow. |
+| List only the last jobs, even under a new leader. | It leaks for good. If a manifest expires as the leader changes, nothing else names its old files. |
+| Keep in the catalog how far the sweep has come. | The same leak, and a new entry in the log. |
+| **List everything once for each leader, remember the names, and then list only from the jobs and checkpoints of two sweeps ago.** | Chosen, and the only one built. |
+
+The remembered names are judged just as listed ones are, so the change can leave garbage and cannot lose an object. In a simulation of 150 folds with a late upload after each,
+the longest listing passed 13 of 894 markers, and the bucket ended with no garbage. A case shows the same on MinIO. It was not timed there.
+Only a bucket whose newest manifest has a version is swept so. Any other is listed whole as before, and pays one `HEAD` for each sweep.
+
+Saved rollups had the same fault, since each save listed its whole folder. That now starts at the oldest kept checkpoint.
+
+**What is left.** A new leader's first sweep still grows with the markers, in the background. An upload that is over ten minutes late, or the repair of an old bitmap, may stay until then.
+The sweep finds the rollups' folders by a listing with a delimiter, and we do not know whether Amazon walks the markers inside them for that.

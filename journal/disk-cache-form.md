@@ -97,6 +97,6 @@ Parquet to keep, that variant wrote 1,009 and 1,290 MB in 40 s. On the nearly st
 
 By our reading of the code, the excess is values that grow. Each new length of a part's tombstones, or of a chunk's vector, has a
 key of its own. A memory this small evicts it to the disk before the next length replaces it, and it is never removed from there. The disk
-is reclaimed oldest first, so these dead values push out vectors that are still wanted. **This is not fixed,** and both variants
-have it. We saw it with 64 MiB of memory or less, and did not measure how much of it remains with a memory of the usual size.
+is reclaimed oldest first, so these dead values push out vectors that are still wanted. This was [fixed much later](riding-out-a-loss.md#why-elastic-failed), and both variants
+had it. We saw it with 64 MiB of memory or less, and did not measure how much of it remains with a memory of the usual size.
 `silt_cache_disk_written_bytes_total` shows it, when it rises much faster than `silt_cache_loaded_bytes_total`.

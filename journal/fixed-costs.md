@@ -34,6 +34,7 @@ kept by their text, and a plan for one row is reduced once to what it needs. The
 | Also mimalloc's plain path, where no alignment is needed | | 145, 174, 217 |
 
 That is about a fifth less. The older binary took 152 on a quieter machine, so a core may now do 8,000 a second there, but that was not measured.
+An optimised build of `1cfe6aed` did 4,600, 4,800 and 4,900 for each core, at a load average of 80.
 
 The last row was dropped. Allocation stayed at 13% of the query node's profile, because the time goes in cache misses on the free lists. The kernel takes 29%.
 

@@ -93,3 +93,11 @@ A script wrote 2 GiB in files of 8 MiB at about 230 MB a second, beside a loop o
 | **Each file's write-back started at once,** by `sync_file_range` | 3.6, 3.8, 4.0 | 5.2, 5.0, 4.6 |
 
 The price is that p99, and that a spill which is deleted within seconds now reaches the disk. Spills under 256 KiB are left alone. At full size [that price was too high](write-stalls.md#writing-less-and-later).
+
+## At the real size
+
+The first run, of `94ee1cd8`, filled the delta for ten minutes with no dashboard over a second. From about the time that it reached its budget, every write and dashboard failed, until we stopped it 140 s later.
+We had given it 79 GB of disk, and it needs about 80, so the disk was probably full. Its logs were not kept, so that is not proved.
+
+The second, of `d9202b66`, had the store in memory. Writes were refused at the budget, and taken again once folding resumed. The backlog went on growing for about two minutes, from 66 s to 80, and then shrank, at 590,000 to 1,340,000 changes a second.
+No dashboard of those three minutes took over 1.3 s, where one swap used to hold them for 29 s. Our limit of 850 s ended the run with 36 s of backlog left, so no answer was checked, and the longest swap was not read.

@@ -12,7 +12,7 @@ Debezium 3.8 was run on some 40 of PostgreSQL's types before any code was writte
 | An unchanged large `INT[]` or `UUID[]` | The letters of `__debezium_unavailable_value` as numbers, or one fixed UUID | knows each form |
 | An unchanged large `FLOAT8[]`, `NUMERIC[]` or `SMALLINT[]` | **null** | looks at the stored value, and stops if that is large |
 | The date `infinity` | 2146033979 days | knows that number |
-| A null where the default is 7 | **7** | cannot tell, so the manual asks for a setting |
+| A null where the default is 7 | **7** | stops, by [a sign that was found later](what-debezium-changes.md) |
 | `1.500` and `NaN` in a plain `NUMERIC` | 1.5, and null | cannot tell |
 
 ## Choices

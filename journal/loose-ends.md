@@ -61,3 +61,11 @@ the state machine forgets old replies and written keys. Both have a bound. So th
 | A greedy role leaves too little for another's large query. | Beside one role's idle cursors, joins that had succeeded alone got `53000`. The largest succeeded when it had been retried for four seconds. | That is the refusal of P68. [Security](../docs/security.md#what-is-not-protected) says so. |
 
 The other entries under [what is not bounded](../docs/architecture/memory.md#what-is-not-bounded) were not run.
+
+## Changes that were withdrawn
+
+The whole of the tests failed on `13df1255`. The simulation with `SILT_ROLLUPS=1 SILT_SEED=64` has a client of views that hangs. Its cause was not found, so other code may only miss it.
+A late object of the first job was not collected from a versioned bucket. And `3db455ed` broke a test of the disk cache; a model that reviewed it found that an erased value could reach the disk after the scrub.
+At a load average of 300, three cases failed that pass on an idle machine: an endpoint that comes to lead to an old copy, crashes beside Debezium, and cancelling a union of wide windows.
+
+So `3db455ed`, `3886bbcc`, `e28c70d5` and `ab36c89b` were reverted, though other pages describe them. `elastic` has passed on one machine only with the first.

@@ -78,3 +78,6 @@ the state of the statement before it. A snapshot that aged just before the last 
 A batch ends with a snapshot, a look-up and a commit, which took 5.5 ms there for a single row. The query node's profile is flat, with allocation first at 12%.
 
 After those runs, a delete whose condition is only its key stopped fetching the row. The key index gives its count, which saves a round trip to the delta, or a read of every column from a file.
+
+With an optimised build of `1cfe6aed` on such a machine, updates ran at 25, 24 and 26 thousand a second against PostgreSQL's 36, 34 and 32, and deletes at 29, 27 and 28 against 44, 41 and 44.
+An update's last statements wait for three trips in turn: the snapshot, the key index and the rows. The key index could return the rows that are in chunks, but that was not built.

@@ -18,11 +18,10 @@ A lower priority does nothing about memory or the cache.
 
 ## Results
 
-Tests show that no task leaves its pool, and that a pool loads only its own clients' columns. The `pools` run of `tests/stress/small_fleet.py` compares a pool's p99 with and without another being saturated. **It has not been run yet.**
+Tests show that no task leaves its pool, and that a pool loads only its own clients' columns. The `pools` run of `tests/stress/small_fleet.py` compares a pool's p99 with and without another being saturated. In one run of six alternating periods of each, on a busy machine, the p50 and the p99 were 80 and 301 ms alone, and 84 and 255 ms beside the saturated pool.
 
 ## Within one pool, `hogs` still fails
 
 With 8 million orders and four query nodes of 1 GiB on nine cores of a busy machine, small tiles' p50 and p99 went from 26 and 115 ms to 84 and 660 beside the role of 32 connections.
 Our guess was that the demoted threads still took too much of the cores, since a node rests them only for its own queries. So we gave them Linux's idle class from outside, with `chrt`.
-The figures then went from 28 and 183 to 72 and 1,075. Each is one run, of a build from before pools. So priority is probably not the cause, and we built nothing on it. Memory is the next suspect: in the first run
-two tiles got `53000` while they held 2 MiB.
+The figures then went from 28 and 183 to 72 and 1,075. Each is one run, of a build from before pools. So priority is probably not the cause, and we built nothing on it. With larger nodes, [the trouble is the first seconds](who-gives-way.md#the-first-seconds-of-a-crowd).

@@ -18,8 +18,9 @@ A role's rows are chosen by a filter under the barrier of `security_barrier` vie
 | Write as soon as the buffer fills | Only for an audit. In an overload every statement is slow or fails, and recording them all would add to it. |
 | One bound on the rows | No. A night of errors would push out who dropped a table. Each reason has its own bound, and its own share of the buffer. |
 
-A batch is written 15 seconds after its first statement. So a cluster goes on writing for that long after its last DDL, and then checkpoints once more. The tests of
-`crates/silt/tests/cluster` and `tests/bugs` count objects, tablets and log entries exactly, so their nodes get `SILT_NO_QUERY_HISTORY`. The other suites have it on.
+A batch is written 15 seconds after its first statement. So a cluster goes on writing for that long after its last DDL, and then checkpoints once more. At first all the tests of
+`crates/silt/tests/cluster` and `tests/bugs` had it off for that reason, so no fault that they deal ever met it. Now only those do that count tablets or objects exactly, copy
+a cluster that must be idle, or search the bucket for a text that their own statements quote.
 
 ## What it costs
 

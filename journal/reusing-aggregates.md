@@ -129,7 +129,37 @@ never ran inside the scan. Now each of the ten fails it, and 17 other seeds pass
 
 ## Whether rollups have made them needless
 
-That is not settled. In 15 minutes of the headline at full size, summaries answered 163 billion rows, and 1.9 billion were read to correct them. The tiles' windows held about 760 billion. At 1 to 1.5 ns for
+In 15 minutes of the headline at full size, summaries answered 163 billion rows, and 1.9 billion were read to correct them. The tiles' windows held about 760 billion. At 1 to 1.5 ns for
 such a row, that is 3 to 5% of the query nodes' CPU, less the cost of a million look-ups. The same run with reuse off hung, so there is no timing to compare.
 
-If one shows no gain, apply `944324e3` ("Delete the summaries of parts"), which the next commit reverted. It removes 2,100 lines, and leaves a heading here for that measurement.
+Three tiles of all time were asked with reuse on and off in turn, over 20 million orders under 80,000 changes a second, with no rollups (seed 3977700644). One query node ran an older build and the other a newer,
+in one run on a busy machine. These are milliseconds of each node's query threads, as means of about 100.
+
+| filter | older: off, on | newer: off, on |
+|---|---|---|
+| none | 22.8, 15.2 | 18.1, 11.5 |
+| a game | 11.0, 12.1 | 9.5, 10.2 |
+| three countries | 20.6, 16.7 | 16.0, 13.9 |
+| a platform and an amount | 19.3, 20.3 | 15.4, 15.9 |
+| all four | 18.5, 16.2 | 14.8, 13.0 |
+
+So they save an eighth of those tiles' CPU, and cost 3 to 10% where they do not help.
+
+At full size, `by_status` of all time had cost as much from summaries as from a scan, because each of a node's 214 parts got a new layer for some 15 dead rows. The newer build leaves such summaries as they are, up to 256 rows, and makes one correction
+for them all. The run above shows no gain from that by itself, but it had far fewer parts. It has not been timed at full size.
+
+### Whole dashboards
+
+Whole runs vary by more than the gain. So each dashboard was asked with reuse on and off, one straight after the other in a random order, under the stream. The build was `e44c38e6`, on nine cores of a busy machine.
+These are the query nodes' milliseconds of CPU for a dashboard, less the stream's. Each set-up was run once, and its first quarter left out.
+
+| | 10 million orders for each of two nodes | 40 million on one node, which is about a node's share of the headline |
+|---|---|---|
+| each third of the run, off | 121, 111, 127 | 153, 137, 132 |
+| on | 123, 110, 128 | 152, 132, 127 |
+| saved, and its standard error | -0.6 ± 0.9 | **4.0 ± 1.7** |
+| `finance`, the dearest dashboard, off and on | 180, 178 | **243, 221** |
+| its median wait, off and on | 62, 60 | **91, 77** |
+
+They gain nothing on a small share. On a full one they save 3% of all dashboards' CPU, and 9% of that of the dearest. The three dashboards with no tile of the whole table each cost 2 to 3 ms more.
+**They stay,** because the gain grew with the table, and falls on the dashboard that is likeliest to set the p99. `944324e3` deletes them, if that comes to seem too little for 2,100 lines.

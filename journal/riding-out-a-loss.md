@@ -43,6 +43,19 @@ These are from `tests/stress/small_fleet.py`, with optimised builds, on a machin
 
 Capacity is measured for 10 s just before each, and the machine's load moves it, which is how a run can pass 100%. The old build's restart is left out, because it found a capacity of 0.6 queries a second in place of 17.
 
+Later, with [the disk cache mended](#why-elastic-failed), each was run five times, again on a busy machine. No answer was wrong.
+
+| | five runs | the aim |
+|---|---|---|
+| Offered twice its capacity: the part of that capacity which is answered within 3 s | 122%, 100%, 94%, **83%, 86%** | 90% |
+| the slowest answer, and the slowest refusal, in s | 3.5; 0.03 | |
+| A node restarts with its disk: scans in time | 94%, 99%, 91%, 99%, 98% | |
+| It is ready, and the last late scan comes, so many seconds after the kill | 4 in each; 4 to 8 | a minute after it is ready |
+| It comes back without its disk: scans in time | 83%, 86%, 90%, 86%, 98% | |
+| The same two times | 19 to 29; 16 to 28 | likewise |
+
+Local queries fared about as scans did, so **they are not spared:** two nodes have 105% of their capacity to do, and refuse both kinds alike.
+
 ## For the next run on many machines
 
 Two more changes are for `elastic`. A node lends less as its queries near 70% of its cores, and joiners turn to the store once their peers are 5 s behind. And a wave of joiners checks the bucket in turns of 400 ms,
@@ -71,12 +84,46 @@ So half of the blocks were in no cache. Queries then fetch a few columns at a ti
 1. Load the second copies under the *next* roster, before it is promoted, while the leavers can still lend them.
 2. While the store throttles, have a query that misses a hot block fetch all of its hot columns.
 
-**Make this run pass before borrowing machines.** `rescale` and `slow-node` have not been run with these changes, so what turns and slower lending each gain is not known.
+## Why `elastic` failed
+
+**That inference was wrong.** We repeated the run, and read the nodes' metrics every two seconds. It failed again, and the killed node was not back after 80 s. But the two nodes had second holders
+in memory, and at the kill the survivor held 238 MB of a working set of 249. It then lost them by itself:
+
+| seconds after the kill | the survivor |
+|---|---|
+| before it | Its saver wrote next to nothing, and had 900 values waiting. A segment that has lately been read is never overwritten for a copy, and by our reading all eight had been. |
+| 1 to 7 | It had 875 MB resident for 350 allocated, so the governor shrank its cache from 453 MB to 162. What was neither saved nor fitted the disk's buffer of 36 MB was dropped. |
+| 7 to 17 | It wrote up to 93 MB a second to a disk tier of 453, while it fetched 10. So the disk was overwritten every few seconds, as [an old note](disk-cache-form.md#a-wrong-guess-and-what-it-found) had found of values that grow. |
+| from then on | Queries that waited for the store took more memory, and the cache stayed near 40 MB. |
+
+The restarted node meanwhile got about one request to the store in two seconds, and spent those on copies of whole files, which take turns with the loader.
+
+| change | |
+|---|---|
+| The disk counts the records of retired parts as dead, and overwrites the deadest segments first. | A copy may take such a segment even if it is in use. Moving its live records first would be better, and is not built. |
+| A value that grows waits up to 2.5 s to be written, and is dropped if its next length comes first. | Never writing such values would send tombstones back to the store. Pinning them would break the bound on memory. |
+| Copies of files stop while a share is loading. | |
+| Both remedies above. | The first plays no part in this run, but does in a fleet with one copy. The oldest group now keeps its second copies beside other groups too, because those leave without any change of its roster. |
+| A restarted node reads its share back into memory before it is ready, if others are serving. | |
+
+They were built together, so **what each gains by itself is not known.** The command above then passed, with the defined phases of 180 s, on nine cores of a busy machine. It is one run, and its 6,115 replayed answers were right.
+
+| query nodes | 8 | 24 | 2 again |
+|---|---|---|---|
+| The change took, s | 7.0 | 4.8 | 5.3 |
+| Dashboard p99, with a kill and a pause, ms | 272 | 733 | 164 |
+| Its middle third against its last | 189; 278 | 443; 425 | 86; 136 |
+| The worst dashboard, ms | 1,557 | 4,105 | 1,535 |
+
+The killed node was back in 5 s. In a shorter run from six nodes to two, the survivor's cache was again shrunk, to 259 MB, but it then wrote under 7 MB a second.
+Shorter phases do not suit the test of steadiness, since only some thirds then have the minute's burst or the pause. That run failed it, and so did the old build on eight nodes.
+
+## The plan for many machines
 
 **The question that only many machines can answer:** do eight nodes keep a p99 under 3 s while they lend gigabytes to fifty, and after one is killed? On one machine a share is tens of megabytes, lending takes no
 link, and joiners take the cores of those that serve. The same run shows whether 200 nodes answer 18 times the dashboards of 8, and whether the calls to the delta still follow the queries.
 
-The machines are [those of the last run](morning-rush.md#the-machines-and-the-load). Start with 58 query nodes, and add the other 142 only once `--fleets 8@…,58@…,8@…` passes. These commands have not been run with this build.
+The machines are [those of the last run](morning-rush.md#the-machines-and-the-load). Start with 58 query nodes, and add the other 142 only once `--fleets 8@…,58@…,8@…` passes. [The run failed](copies-starve-the-folds.md). For want of time it went straight to 200, and took `A` from `capacity`.
 
 ```
 # On every machine, beside the variables of docs/deploy.md:

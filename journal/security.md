@@ -78,3 +78,8 @@ PGPASSWORD=… PGSSLROOTCERT=certs/ca.crt silt bench --size quick -- --certs cer
 ```
 
 Both run as `silt`, whose writes skip the checks of privileges. To include those, use `--connect` and `PGUSER`.
+
+## Switches that are off
+
+`postgres.max_statement_timeout` is off, as `statement_timeout` is in PostgreSQL. No one value suits both a dashboard and a load of a billion rows, and a limit for each role does the same more exactly.
+`--certs` is off because certificates must be made first. A node without them keeps to loopback, so the default exposes nothing to a network. No other default was tried for either.

@@ -53,3 +53,30 @@ They were spread over 50 servers. Making and copying them all took 28 to 39 s. I
 
 The first result looked like a stall in Silt. But its cores were full, and PostgreSQL's 1,600 processes had left it a twentieth of them. With the servers on seven cores,
 they could not write 40,000 a second. Every table was right in the end.
+
+## Measured again
+
+These runs had nine cores for both databases, on a machine whose load average was between 57 and 280. The builds were optimised. Every table was right in the end.
+
+| | runs |
+|---|---|
+| From a commit until it is visible, under `pgbench`, p50/p99 | 10/17, 9/17, 9/20 ms |
+| 100,000 of `pgbench`'s transactions: `pg_recvlogical`, then Silt | 7.73 and 5.96, 8.98 and 7.99, 9.36 and 7.65 s |
+| 500 updates of 1,000 rows: the same | 8.20 and 7.70, 7.27 and 7.15, 8.57 and 8.72 s |
+
+**With 800 sources, the limit had been PostgreSQL's CPU.** Each source decodes all of its server's log, so fewer now share a server. And each looks at the catalog every four seconds,
+by two long queries, which are now prepared. The two changes were not timed apart, but the idle cost has no changes to decode, and so should be mostly the second's.
+
+The probe had also flattered Silt: it had an idle source to itself. It now writes to one of the 800 at random, each of which commits at most every 40 ms.
+
+| | 40 servers, before | 100 servers, `e44c38e6` with assertions on |
+|---|---|---|
+| Changes a second, in transactions of ten, of 40,000 asked | 28,655, 26,691, 28,110 | 39,885, 39,872, 40,080 |
+| Delay, p50/p99 | 74/288, 88/270, 70/246 ms | 45/147, 40/107, 37/118 ms |
+| PostgreSQL's cores, idle and busy | 1.1 and 5.6 | 0.4 and 3.7 |
+| Silt's cores, idle | 0.6 | 0.5 |
+| Silt's cores, busy: query, log and delta nodes | 1.1, 0.5, 0.2 | 1.2, 0.9, 0.3 |
+| The most memory of a query, log and delta node | 251, 284, 205 MiB | 265, 300, 208 MiB |
+| Making and copying them all | 32 s | 27 s |
+
+PostgreSQL's cores leave out the sessions that made the changes. **With 800 sources, p99 is still over 100 ms.** A shorter interval between commits was not tried.

@@ -66,3 +66,31 @@ These landed among other changes, and were not timed one by one.
 Two tiles now set the tail. `top_players` over a day is a long serial chain: one partition on each node, and then one merger.
 `one_order` takes about 110 ms even at rest, because it reads whole blocks of cold columns from the store. Smaller pieces would mean
 more requests for every scan, so the next idea is to read single Parquet pages for a look-up.
+
+## At full size
+
+A `full` run of `1cfe6aed` (seed 4085879104) was profiled while it ran, with compilers beside it. Its dashboards took 84 / 378 ms, at p50 / p99.
+
+| suspect | finding |
+|---|---|
+| Cache misses after folds | 7 a second, of 59,000 look-ups. |
+| The store | Only in the first 150 s, until the copies of files were in. Then `one_order` took 100 to 400 ms. |
+| Automatic rollups | None was being built or awaited when we looked. |
+| Trips | A query of a tiny table took 9 ms, of which 2 were its snapshot and 2 the wait for apply. |
+| Page faults | Two of the four longest spells in 20 s. See [the allocator](the-allocator.md). |
+| **Too few cores** | The stream took 9 to 10 of the 24. A dashboard's scans took 330 to 420 ms of CPU, and `finance` about 900. The slowest were two to four that overlapped, or the minute's burst. |
+
+Up to nine scanning threads were seen to queue on one core. That looked like the cause, but 21 to 23 cores were busy at such times, so pinning them was not tried.
+
+A fifth of the scans' time was in `pack_by_eights`, where the compiler widened narrow codes one at a time. With one instruction for that, it had 751 samples against 1,134, on two nodes that shared the same queries.
+Looking for a warm block's vectors once, and not three times, gained nothing that we could see. Prefetching 4 or 8 KiB ahead in place of 2 was within the noise, and was not kept.
+
+All these changes, with jemalloc and others of that hour, were run alternately with the older build, on nine cores of a very busy machine with its disks in memory. The options were `--orders 8000000 --rate 150000 --sources 300 --dashboards 10 --warm-up 8 --measure 20`.
+
+| | `1cfe6aed` | `e44c38e6`, with assertions on |
+|---|---|---|
+| dashboard p50 / p99 | 90 / 297, 76 / 304, 112 / 548 | 78 / 264, 105 / 573, 76 / 247 |
+| query nodes' CPU for a dashboard, ms | 338, 313, 326 | 299, 338, 284 |
+| their GiB | 7.6, 7.4, 7.8 | 2.7, 2.8, 2.7 |
+
+Every replayed answer was right. **Only the gain in memory is beyond the noise.** A p99 of 60 ms needs several times less work for the tiles of a week and of all time, which means rollups, since a filter already reads as fast as one core's memory allows.

@@ -60,6 +60,14 @@ a build from halfway through this work. The worst dashboard while growing was 32
 
 `--kill-halfway` now kills its leaver as soon as one is seen to drain, when it is still serving. It kills its joiner four seconds after the last one has appeared.
 
+### Copies of files brought the slow look-ups back
+
+A much later run of `rescale`, on nine cores of a machine whose load was over 100, **failed:** the worst dashboard while growing took 8,519 ms, where 456 were allowed. Its other conditions held.
+That tile was a look-up. Each new group makes its own [copies of files](copies-of-files.md) once it serves, which keeps the store throttled, and a look-up asked only its own group for a copy.
+It now asks the oldest group too. A test shows that, but the run has not been repeated. Scans also took up to 1.7 s while the forty started, so it would have failed without the look-ups.
+
+`slow-node` passed on that build, with p99s of 123, 88 and 187 ms against 181 undisturbed.
+
 ## Shuffles
 
 **We could not reproduce the regression,** so we do not know its cause. With every plan shuffled and one seed on one VM, a build from before the memory governor took 514 ms of CPU for a

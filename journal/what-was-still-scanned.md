@@ -67,7 +67,7 @@ takes two passes in place of a sort.
 
 ## `model`
 
-It has passed only when tiny, and has not been run at its real size. Two runs had eight query nodes on six cores of the same machine, and 800 changes a second.
+It has passed only when tiny, and [later failed at its real size](the-model-run.md). Two runs had eight query nodes on six cores of the same machine, and 800 changes a second.
 
 | | 20 million orders, 1.5 GiB a node | 12 million, 4 GiB |
 |---|---|---|

@@ -58,3 +58,18 @@ Giving up permits while the cores are idle was still too generous. On [eight VMs
 their caches to be filled, so the cores were not saturated, and up to 713 ran at once. The fleet did not recover in 100 s. A query now gives up its permit
 outright only if it is waiting for its client. Otherwise it takes one of a second kind, of which there are eight for each core. A unit test shows that
 bound, but **the run on VMs has not been repeated with it,** so we do not know that it is enough for such a fleet to recover.
+
+## The first seconds of a crowd
+
+The guess above was right. With the same command and query nodes of 3 GiB, the worst dashboard took 1.7 s in the first 5 s beside the role, and at most 0.4 s after that.
+A role took 0.7 s to be noticed. Each of its queued tasks then had one more turn among the ordinary ones, since a query was reviewed only after it had run.
+
+A role is now judged by its last tenth of a second, and stays demoted for 3 s, so that resting does not clear it. While one is, every task is reviewed before it runs. These are one run each, with one seed, on nine cores of a busy machine.
+
+| ms | small tiles' p50 and p99, undisturbed | beside the role | dashboards' p50 and worst in its first 5 s |
+|---|---|---|---|
+| before | 38; 124 | 49; **866** | 397; 1,658 |
+| after | 35; 149 | 47; **407** | 90; 1,863 |
+
+**So `hogs` still fails,** since 298 ms were allowed. By our reading, what is left is the crowd's very first turns: time is counted only when a turn ends, and by then they have taken every thread for large queries.
+Running small assignments on the threads for small queries is the next thing to try. None of the 32 queries ended within its 25 s in either run.

@@ -120,11 +120,34 @@ The nodes' folders reached 39 GB, of which the query nodes' caches and copies we
 
 Not tried: a separate disk for the log, and the idle class of I/O for the thread, which could make an `unlink` wait for it.
 
-## A slow spell that is not explained
+## Slow spells
 
-`40dc6823` adds a shorter commit, pacing by the delta's backlog, following of busy chunks and the history of queries. In [both of its default runs](../docs/performance.md#dashboards-under-the-stream), most periods of 5 s had
+**A later build, `40dc6823`, was not timed beside the release.** These are single runs of it, in order, on such a machine, with one answer in a hundred replayed. All of those were right.
+
+| `silt bench --size quick` | seconds | seed | core-seconds that other tenants took | dashboard p50 / p99 | acknowledgment p50 / p99 | cores: query, delta, log | verdict |
+|---|---|---|---|---|---|---|---|
+| | 50 + 50 | 3474334484 | 53 | 76 / 360 | 10 / 201 | 5.6, 3.5, 1.8 | It counts. |
+| `--reuse off` | 50 + 50 | 545682949 | 226 | 93 / 248 | 21 / 479 | 5.8, 4.2, 1.8 | **The stream was not held** in one period of five. |
+| `--run viewers --views` | 20 + 30 | 159512498 | 149 | 140 / 500 | 21 / 119 | 13.8, 3.9, 2.0 | **Missed:** the viewers took 91 / 810, against a p99 of 500. |
+| | 50 + 50 | 2636979099 | 91 | 87 / 372 | 12 / 497 | 6.0, 4.1, 2.0 | **The stream was not held** in one period of five. |
+
+`40dc6823` adds a shorter commit, pacing by the delta's backlog, following of busy chunks and the history of queries. In both of its default runs, most periods of 5 s had
 an acknowledgment p99 of 24 to 45 ms. But each had one spell of about 15 s, between the stream's 70th and 95th seconds, in which that rose to 412 and 750, and the worst dashboard from about 150 to 375. Those spells set both p99s.
 `654ff163` had no such spell in its two undisturbed runs, on another machine. Pacing held back 592 writes in the second run and none in the first, so it is not the whole cause. Other tenants took 53 and 91 core-seconds, at times
 that were not recorded, and nor was the disk watched.
 
 An earlier attempt, with `fad82b45`, was lost: two runs gave no result in 400 s. That build had a deadlock in lending, and the same two kinds of run finished once it was mended.
+
+**Watching a `full` run** (seed 4085879104, with compilers beside it) explained such spells. A script read the disk's, the kernel's and every node's counters each second.
+
+| the stream's seconds | acknowledgment p99 | what happened |
+|---|---|---|
+| 70 to 85 | mildly raised | The first copies were being written, and the log's mean sync went from 0.8 to 3.3. No rollup was built, and no write was paced. |
+| 255, 275 and 280 | 530, 287, 203 | Copies had filled the page cache, so the machine ran out of free pages. Linux then writes **all** dirty pages, and these fell from 2,828 MB to 103. Our own delay had gathered them. |
+| 410, and 500 to 545 | up to 2,900 | Syncs took 100 to 550 at an ordinary 200 to 300 MB a second. For part of that time the host's other tenants took up to 5.6 cores. This one is not ours to mend. |
+
+So the guess above, that something outside Silt had synced the whole disk, was probably wrong too. Three things changed:
+
+- A copy is written through, 2 MiB at a time with the same rests, and its pages are dropped. Copies were 77 to 160 MB a second, and nearly all of the page cache's growth.
+- The disk cache's writes are sent without the delay, which only ever saved writes of files that were about to be deleted.
+- The disk cache was writing 25 to 100 MB a second while its memory was half empty. `quick_cache` reports a value that is *replaced* as evicted, and a followed chunk's vectors are inserted twice. Those are no longer written.

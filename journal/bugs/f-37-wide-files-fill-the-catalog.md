@@ -38,7 +38,11 @@ The first three rows are the sharing's, and the last two the tree's, though othe
 The bug stays open, since nothing bounds the files. Each checkpoint still encodes the whole catalog several times. A budget of 1 KiB would shrink those too, but a table of 100 numbers would lose bounds.
 A delta node still walks its tablet's files to count their tombstones, and so do the planner's estimate of a column's distinct values and each pass of warming.
 
+**Fourth fix.** Bounds other than the keys' now get a sixty-fourth of their file's size, between 512 bytes and 4 KiB. Skipping a small file saves little. By arithmetic the case's files have an eighth of the bounds that they had.
+The case then ran for its 180 s with no node over 1 GiB, but on a busy machine it did not write all its 60,000 files, so the gain is not measured. Refusing writes past some number of files would close the bug. It is not built, because
+loads, clones and compactions make files too, and the log does not know the other nodes' memory.
+
 **Cost.** A filter on a column that did not fit prunes blocks but not files, and the planner estimates it without bounds. An older build would misread such a list, so this is data version 15.
 Storing or sending a file's entry decodes its list first. That has not been timed. A group that has been used is held in both forms.
 
-**Tests.** `file_columns::tests`, and the cases. `many_files_keep_every_node_within_its_memory` shows what is left. The other two of memory come too near the limit to be required to hold.
+**Tests.** `file_columns::tests`, and the cases. The three of memory come too near the limit, or take too long, to be required either to hold or to fail.

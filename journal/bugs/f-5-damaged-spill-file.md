@@ -6,7 +6,7 @@
 
 **Cause.** Operators spilled to DataFusion's own files, which are plain Arrow IPC.
 
-**Fix.** They spill through [`spill.rs`](../../crates/exec/src/runtime/spill.rs), which keeps the length and checksum of each block in
+**Fix.** They spill through [`spill`](../../crates/spill/src/lib.rs), which keeps the length and checksum of each block in
 memory. A block that differs or is missing fails the query with `XX001`, before any of it is decoded.
 
 **Test.** The case `a_damaged_spill_file_gives_no_wrong_answer`.

@@ -12,6 +12,6 @@ the join again, which repeats the step that it was about to take. Semi, anti and
 threads. Shorter probe batches would have bounded only nested-loop joins, and a flag for cancels would not have let a live query yield.
 
 **Tests.** `hangs::a_join_that_finds_no_rows_stops_on_every_node_when_it_is_cancelled`. This relies on a join recording nothing about some pairs before it has
-evaluated its condition for them, so a test in `join_output/condition.rs` interrupts each kind of join at every step, and compares its rows.
+evaluated its condition for them, so a test in `join/src/condition.rs` interrupts each kind of join at every step, and compares its rows.
 
 **Cost.** A step is repeated at most once a millisecond. `EXPLAIN` shows `filter=true` for those joins that had none.

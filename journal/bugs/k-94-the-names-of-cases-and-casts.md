@@ -4,7 +4,7 @@
 
 **The cause.** A `CASE` takes the name of its `ELSE`, and a cast that of its operand, unless that is only the name of a type or `case`. Silt had a part of this rule.
 
-**The fix.** `tree/names.rs` tells strong names from weak ones. Views are kept as text, so their columns would have been renamed. A stored view is therefore read by the old rule, and a new one is stored with an alias wherever the two differ.
+**The fix.** `syntax/src/names.rs` tells strong names from weak ones. Views are kept as text, so their columns would have been renamed. A stored view is therefore read by the old rule, and a new one is stored with an alias wherever the two differ.
 
 **The tests.** `corpora.a_case_and_a_cast_have_the_names_of_postgresql`, and `a_stored_view_keeps_the_names_that_its_columns_had`.
 

@@ -4,7 +4,7 @@
 
 **The cause.** A cross join makes a batch for each row of its left side. The join above kept 10,000 batches of five rows, and was charged several kilobytes for each.
 
-**The fix.** `join_output/small_batches.rs` merges the small batches that are ready at once.
+**The fix.** `join/src/small_batches.rs` merges the small batches that are ready at once.
 
 **The test.** `corpora.a_cross_join_of_a_long_series_and_two_short_ones_fits_in_memory`.
 

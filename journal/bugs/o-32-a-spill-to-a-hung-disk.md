@@ -4,7 +4,7 @@
 
 **Cause.** DataFusion writes spill files from the query's own threads. A thread in the kernel reaches no check, and counted as a query that was computing.
 
-**Fix.** Files are created, written and removed [on other threads](../../crates/exec/src/runtime/disk_calls.rs). The query's thread stops waiting when it is cancelled, or when any write
+**Fix.** Files are created, written and removed [on other threads](../../crates/spill/src/disk_calls.rs). The query's thread stops waiting when it is cancelled, or when any write
 has taken 30 s, or `engine.stall_timeout` if that is less. It then gets `40001`, and so do later spills, at once, until the disk answers.
 
 **Tests.** `disk_calls::tests`, and the case.

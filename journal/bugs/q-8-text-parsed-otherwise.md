@@ -7,7 +7,7 @@
 
 **Cause.** The parser's tokens and its order of operators are not quite PostgreSQL's.
 
-**Fix.** `tree/lexical.rs` splits a sign from the operator before it, and refuses bit strings. `tree/grammar.rs` reads `ISNULL` and the prefix operators itself, and
+**Fix.** `syntax/src/lexical.rs` splits a sign from the operator before it, and refuses bit strings. `syntax/src/grammar.rs` reads `ISNULL` and the prefix operators itself, and
 gives each operator PostgreSQL's precedence. The repair of `-2 ^ 2` in the tree is gone. A join needs its condition.
 
 Stored text is read by `parse_stored`, so an old view or default may still have `X'41'`, a bare `JOIN`, or `a ~ '^' || b`, which would now be an error of types.

@@ -16,3 +16,5 @@ its inputs and gives the disk back, so that sorts and aggregates below still spi
 
 **Why an inner join may not spill either.** To spill, DataFusion executes the join's left input a second time. An exchange, or a stage on another node, cannot
 be read twice, so the join could lose rows. Such joins now fail as hash joins do.
+
+**Since then** such joins [spill in a way of our own](../joins-that-spill.md), and the test is `a_nested_loop_join_that_spills_repeats_and_loses_no_row`.

@@ -10,7 +10,7 @@
 
 **Cost.** One more thread, and a semaphore at each poll of such a role's query.
 
-**Not done.** Two roles together can still keep them all, as can a login that may become two. That is a case of F-112. And the slow plans still take their cores.
+**Not done.** Two roles together can still keep them all, as can a login that may become two. That is [A-206](a-206-two-roles-take-every-planning-thread.md). And the slow plans still take their cores.
 
 **Attacked.** An independent tester ran 14,000 queries, writes, cursors, cancels and dropped connections of two roles, on 1, 2 and 8 threads and up to three nodes. Nothing hung, and no turn was lost.
 But a role that waited for its turn [kept the permits for large queries](x-135-permits-kept-while-waiting-for-a-turn.md).

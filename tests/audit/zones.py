@@ -110,6 +110,8 @@ def run(options):
     if options.sabotage == "rows":
         harm_rows(ip)
         workload.over.wait(30)
+    if options.sabotage == "topic":
+        topic.repeat_old_changes()
     if not all(thread.is_alive() for thread in workload.threads):
         cluster.violate("P2", "a client has crashed, so its checks are incomplete")
     workload.stop()
@@ -153,7 +155,7 @@ if __name__ == "__main__":
     parser.add_argument("--set", nargs="+", default=[], metavar="NAME=VALUE", help="further settings for every node")
     parser.add_argument("--kafka", action="store_true", help="follow a topic too")
     parser.add_argument("--automatic", action="store_true", help="declare no views, so that Silt makes its own rollups")
-    parser.add_argument("--sabotage", choices=["revocations", "rows"], help="delete or change these behind the clients' backs")
+    parser.add_argument("--sabotage", choices=["revocations", "rows", "topic"], help="delete or change these behind the clients' backs")
     arguments = parser.parse_args()
     isolate()
     signal.alarm(int(arguments.seconds) + 900)

@@ -23,7 +23,7 @@ def a_condition_on_a_float_key_spares_the_aggregates_its_rows():
 @case
 def a_distinct_count_by_a_float_may_outgrow_memory():
     """S-121."""
-    with Cluster("--set", "engine.memory_bytes=128MiB") as cluster:
+    with Cluster("--set", "engine.memory_bytes=85MiB") as cluster:
         query = "SELECT (n % 2)::float8, count(DISTINCT n) FROM generate_series(1, 12000000) n GROUP BY 1 ORDER BY 1"
         found = outcome(cluster.connect(), query)
         assert found == [(0, 6000000), (1, 6000000)], f"it gave {found}"

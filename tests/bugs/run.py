@@ -2,7 +2,7 @@
 
     .venv/bin/python tests/bugs/run.py target/debug/silt [ID | CASE]…
 
-Each case has network, process and mount namespaces of its own, and a folder that is removed afterwards unless KEEP=1. So it
+Each case has network, IPC, process and mount namespaces of its own, and a folder that is removed afterwards unless KEEP=1. So it
 takes no ports and leaves nothing behind. That needs root. Only the SQL cases of fixed bugs take turns in one such place, and
 share its servers: see shared_servers.py. `Case.result` in expectations.py says what fails the run.
 """
@@ -29,7 +29,7 @@ MOST_GB = 60
 IDLE_CORES = 6
 MOST_SHARING = 12
 # The shell is process 1 there: it reaps the nodes that are killed, and its end ends the rest. So does the end of this process.
-ISOLATED = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
+ISOLATED = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--ipc", "--pid", "--kill-child", "--mount-proc"]
 ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
 PROBES = {
     "namespaces": "mount -t tmpfs tmpfs .",
@@ -94,8 +94,9 @@ class Attempt:
         self.folder.chmod(0o755)  # PostgreSQL runs as another user.
         main = "harness" if len(cases) == 1 else "shared_servers"
         line = [*ISOLATED, sys.executable, "-Buc", f"import {main}; {main}.main()", self.folder / "verdicts", *(it.name for it in cases)]
-        # Many cases count objects, or copy a cluster that must be idle.
-        environment = {"SILT_NO_QUERY_HISTORY": "1", **os.environ, "TMPDIR": str(self.folder), "PYTHONPATH": str(HERE)}
+        environment = {**os.environ, "TMPDIR": str(self.folder), "PYTHONPATH": str(HERE)}
+        if "exact" in cases[0].traits:
+            environment["SILT_NO_QUERY_HISTORY"] = "1"
         with open(self.folder / "output", "w") as output:
             streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
             self.process = subprocess.Popen(line, cwd=self.folder, env=environment, start_new_session=True, **streams)

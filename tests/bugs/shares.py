@@ -76,7 +76,7 @@ def idle_cursors_of_one_role_leave_memory_for_the_queries_of_others():
         small = f"SELECT md5(j::text) AS digest FROM generate_series(1, {rows}) j"
         return f"SELECT i FROM ({small}) small JOIN generate_series(1, 10000000) i ON digest = md5((i % 10)::text)"
 
-    with Guarded("--set", "engine.memory_bytes=128MiB,engine.demote_after=0s") as cluster:
+    with Guarded("--set", "engine.memory_bytes=128MiB,engine.spill_bytes=16MiB,engine.demote_after=0s") as cluster:
         sessions = []
         for rows in [100_000, 25_000, 20_000, 6000, 1500]:
             sessions.append(cluster.ann())
@@ -88,6 +88,20 @@ def idle_cursors_of_one_role_leave_memory_for_the_queries_of_others():
                     break
         found = outcome(cluster.admin, f"SELECT count(*) FROM ({joined(20_000)} LIMIT 5) first")
         assert found == [(5,)], f"it gave {found}"
+
+
+@case
+def idle_cursors_of_one_role_leave_disk_for_the_joins_of_others():
+    def joined(rows):
+        return f"SELECT i FROM generate_series(1, {rows}) i JOIN generate_series(1, {rows}) j ON i = j"
+
+    with Guarded("--set", "engine.memory_bytes=8MiB,engine.spill_bytes=96MiB,engine.threads=1") as cluster:
+        ann = cluster.ann()
+        ann.execute("BEGIN")
+        opened = (outcome(ann, f"SAVEPOINT s; DECLARE c{n} CURSOR FOR {joined(200_000)}; FETCH 1 FROM c{n}") for n in range(60))
+        assert "53100" in opened, "her cursors never filled their share"
+        found = outcome(cluster.admin, f"SELECT count(*) FROM ({joined(300_000)}) pairs")
+        assert found == [(300_000,)], f"it gave {found}"
 
 
 # X-129
@@ -120,7 +134,7 @@ def statements_of_one_role_that_are_slow_to_plan_leave_a_thread_for_others():
 
 @case
 def statements_of_two_roles_that_are_slow_to_plan_leave_a_thread_for_others():
-    """F-112."""
+    """A-206."""
     assert_served_beside_slow_planning("ann", "bob")
 
 

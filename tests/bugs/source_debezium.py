@@ -1,11 +1,13 @@
 """A source follows what a real Debezium writes to a real Kafka."""
 
+import json
 import pathlib
 import random
 import threading
 
 from harness import Cluster, case, happens, outcome, until
 from kafka import Broker, Connect
+from source_kafka import expect_failure
 from source_mysql import PORT, Mysql
 from sources import KINDS, PASSWORD, Origin, expect_mirror, refusal, state
 
@@ -20,6 +22,11 @@ def follow(client, broker, topics, name="s", options=""):
     create = f"CREATE SOURCE {name} FROM KAFKA '{broker.address}' TOPICS ({', '.join(map(repr, topics))}) FORMAT DEBEZIUM {options}"
     said = []
     assert happens(lambda: said.append(refusal(client, create)) or not said[-1], 120), said[-1]
+
+
+def drop_source(client):
+    client.execute("DROP SOURCE s")
+    until(lambda: outcome(client, "SELECT name FROM silt.sources") == [])
 
 
 @case
@@ -62,6 +69,76 @@ def every_type_arrives_with_schemas_and_without():
         client.execute("ALTER SOURCE s RECOPY TABLE bare")
         assert happens(lambda: state(client) == ("following", None), 60), state(client)
         expect_mirror(client, owner, "bare")
+
+
+@case
+def a_value_that_debezium_may_have_changed_stops_the_source():
+    as_it_comes = {"value.converter": "org.apache.kafka.connect.json.JsonConverter", "interval.handling.mode": "numeric"}
+    lossy = {"time.precision.mode": "connect", "decimal.handling.mode": "double", "binary.handling.mode": "hex"}
+    # The topic, the column's type and value, its type in a table that is made first, and the remedy if one is needed.
+    kinds = [
+        ("a.public.defaulted", "int DEFAULT 7", "NULL", None, "replace.null.with.default=false"),
+        ("a.public.required", "int NOT NULL DEFAULT 7", "7", None, None),
+        ("a.public.span", "interval", "'1 month'", None, "interval.handling.mode=string"),
+        ("a.public.zoned", "timetz", "'01:02+03'", None, "column.exclude.list"),
+        ("b.public.micros", "timestamp", "'2020-01-02 03:04:05.678901'", None, "time.precision.mode"),
+        ("b.public.millis", "timestamp(3)", "'2020-01-02 03:04:05.678'", "timestamp(3)", None),
+        ("b.public.long", "numeric(20, 2)", "123456789012345678.91", "numeric(20, 2)", "decimal.handling.mode"),
+        ("b.public.short", "numeric(12, 2)", "1234567890.12", "numeric(12, 2)", None),
+        ("b.public.bytes", "bytea", "'ab'", "bytea", "binary.handling.mode"),
+        ("c.public.defaulted", "int DEFAULT 7", "NULL", "int DEFAULT 7", "replace.null.with.default=false"),
+        ("c.public.span", "interval", "'1 month'", "interval", "interval.handling.mode=string"),
+        ("c.public.required", "int NOT NULL DEFAULT 7", "7", "int", None),
+        ("c.public.float", "float8", "0.30000000000000004", "real", "would round"),
+        ("a.public.micros", "timestamp", "'2020-01-02 03:04:05.678901'", "timestamp(3)", "would round"),
+        ("b.public.short", "numeric(12, 2)", "1234567890.12", "numeric(12, 1)", "would round"),
+    ]
+    with Origin() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
+        owner, client = origin.owner(), cluster.connect()
+        tables = {topic.split(".")[2]: (kind, value) for topic, kind, value, *_ in kinds}
+        for table, (kind, value) in tables.items():
+            owner.execute(f'CREATE TABLE "{table}" (id int PRIMARY KEY, v {kind}); INSERT INTO "{table}" VALUES (1, {value})')
+        for prefix, settings in ("a", as_it_comes), ("b", lossy), ("c", as_it_comes | NO_SCHEMAS):
+            connect.capture(origin, prefix, settings)
+        for topic, _, value, own_kind, remedy in kinds:
+            table = topic.split(".")[2]
+            if own_kind:
+                client.execute(f'CREATE TABLE "{table}" (id int PRIMARY KEY, v {own_kind})')
+            follow(client, broker, [topic])
+            owner.execute(f'INSERT INTO "{table}" SELECT max(id) + 1, {value} FROM "{table}"')
+            if remedy:
+                expect_failure(client, f"topic '{topic}', partition", "offset", f"{table}.v", remedy)
+                drop_source(client)
+                follow(client, broker, [topic], options="WITH (inexact_values = true)")
+            expect_mirror(client, owner, f'(SELECT id FROM "{table}") ids' if remedy else f'"{table}"')
+            drop_source(client)
+            client.execute(f'DROP TABLE "{table}"')
+
+
+@case
+def a_new_column_that_older_rows_would_lack_stops_the_source():
+    changes = {
+        "stamped": ("ADD v timestamptz DEFAULT now()", "timestamptz", "function"),
+        "filled": ("ADD v int NOT NULL DEFAULT 3; ALTER TABLE filled ALTER v DROP DEFAULT", "int", "NOT NULL"),
+        "renamed": ("RENAME n TO v", "int", '"n" renamed'),
+    }
+    with Origin() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
+        owner, client = origin.owner(), cluster.connect()
+        owner.execute("CREATE TABLE signals (id text PRIMARY KEY, type text, data text)")
+        for table in changes:
+            owner.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, n int); INSERT INTO {table} SELECT generate_series(1, 9), 5")
+        connect.capture(origin, "a", {"signal.data.collection": "public.signals"})
+        for table, (change, kind, why) in changes.items():
+            follow(client, broker, [f"a.public.{table}"])
+            expect_mirror(client, owner, table)
+            owner.execute(f"ALTER TABLE {table} {change}; UPDATE {table} SET v = v WHERE id = 1")
+            expect_failure(client, f"{table}.v", why, "offset", "new snapshot")
+            for step in f"ALTER SOURCE s DROP TABLE {table}", f"ALTER TABLE {table} ADD v {kind}", f"ALTER SOURCE s ADD TOPIC 'a.public.{table}'":
+                client.execute(step)
+            snapshot = json.dumps({"type": "blocking", "data-collections": [f"public.{table}"]})
+            owner.execute("INSERT INTO signals VALUES (%s, 'execute-snapshot', %s)", [table, snapshot])
+            expect_mirror(client, owner, f"(SELECT id, v FROM {table}) rows")
+            drop_source(client)
 
 
 @case
@@ -115,11 +192,16 @@ def mariadbs_records_are_followed_too():
         origin.ask("""GRANT ALL ON *.* TO feeder;
             CREATE TABLE t (id int, day date, at datetime, span time, price decimal(9, 2), mood enum('a', 'b'), note text, PRIMARY KEY (day, id));
             INSERT INTO t VALUES (1, '2020-01-02', '2020-01-02 03:04:05', '-100:00:01', -1.5, 'b', 'é')""")
-        connect.capture_mariadb(PORT, PASSWORD, "m")
+        connect.capture_mariadb(PORT, PASSWORD, "m", {"column.propagate.source.type": "shop.u.*"})
         follow(client, broker, ["m.shop.t"])
         for step in "INSERT INTO t SELECT 2, day, at, span, price, mood, note FROM t", "UPDATE t SET id = id + 5", "DELETE FROM t WHERE id = 6":
             origin.ask(step)
             origin.expect_mirror(client, "t")
+        origin.ask("CREATE TABLE u (id int PRIMARY KEY, n bigint unsigned); INSERT INTO u VALUES (1, 9223372036854775807)")
+        until(lambda: not refusal(client, "ALTER SOURCE s ADD TABLE u"))
+        origin.expect_mirror(client, "u")
+        origin.ask("UPDATE u SET n = n + 1")
+        expect_failure(client, "u.n", "bigint.unsigned.handling.mode")
 
 
 @case

@@ -25,9 +25,10 @@ def change(id, op="c", lsn=1, **after):
     return {"key": json.dumps({"id": id}), "value": json.dumps(value)}
 
 
-def with_schema(id):
-    row = {"type": "struct", "field": "after", "fields": [{"type": "int32", "field": "id"}]}
-    key, value = (json.loads(part) for part in change(id).values())
+def with_schema(id, **defaults):
+    more = [{"type": "int32", "field": name, "default": default} for name, default in defaults.items()]
+    row = {"type": "struct", "field": "after", "fields": [{"type": "int32", "field": "id"}, *more]}
+    key, value = (json.loads(part) for part in change(id, **defaults).values())
     return {"key": json.dumps({"schema": row, "payload": key}), "value": json.dumps({"schema": {"fields": [row]}, "payload": value})}
 
 
@@ -120,6 +121,17 @@ def a_record_that_cannot_be_followed_is_named_and_can_be_skipped():
         for node in cluster.nodes("query"):
             with urllib.request.urlopen(f"http://{node['http']}/metrics", timeout=60) as metrics:
                 assert b'silt_cluster_task_failures_total{kind="source"}' not in metrics.read(), "each ALTER SOURCE makes the next wait longer"
+
+
+@case
+def rows_from_before_a_column_get_its_default_whichever_partition_is_first():
+    with Broker() as broker, Cluster() as cluster:
+        client, now = cluster.connect(), int(time.time()) * 1000
+        broker.create("db.public.t", 3)
+        broker.send("db.public.t", with_schema(1) | {"partition": 1, "timestamp": now - 1000})
+        broker.send("db.public.t", *(with_schema(id, n=7) | {"partition": id, "timestamp": now} for id in (0, 2)))
+        client.execute(create(broker.address))
+        expect_ids(client, 0, 1, 2, table="t WHERE n = 7")
 
 
 @case

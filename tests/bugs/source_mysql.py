@@ -186,7 +186,8 @@ def a_server_that_cannot_be_followed_is_refused_with_every_remedy():
             client = cluster.connect()
             origin.ask("""CREATE TABLE keyless (a int); CREATE TABLE flat (a int PRIMARY KEY) ENGINE MyISAM;
                 CREATE TABLE wide (a int PRIMARY KEY, b text CHARACTER SET utf16);
-                CREATE TABLE child (a int PRIMARY KEY, FOREIGN KEY (a) REFERENCES wide (a) ON DELETE CASCADE)""")
+                CREATE DATABASE unseen; CREATE TABLE unseen.parent (a int PRIMARY KEY);
+                CREATE TABLE child (a int PRIMARY KEY, FOREIGN KEY (a) REFERENCES unseen.parent (a) ON DELETE CASCADE)""")
             for options in "sslmode=disable", f"sslmode=verify-full&sslrootcert={certs}/ca.crt":
                 said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{URL}?{options}' FOR ALL TABLES")
                 for word in "binlog_format", "binlog_ignore_db", "keyless", "flat", "utf16", "child":

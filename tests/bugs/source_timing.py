@@ -4,6 +4,7 @@
 
 kafka   reads what Debezium wrote of so many orders, in turn with librdkafka, which only fetches it. Then it times single records
 mysql   copies so many orders, follows backlogs of their changes, and times single rows
+cascade does the same for deletes of players, which cascade to their orders
 sink    has the JDBC sink upsert them into Silt and into PostgreSQL in turn. PLUGINS names a folder that has the folder of its jars
 """
 
@@ -123,6 +124,30 @@ def time_mysql(rows):
         delays(client, lambda id: origin.ask(f"INSERT INTO probe VALUES ({id})"))
 
 
+def time_cascades(rows):
+    with Mysql("--innodb-buffer-pool-size=2G", "--innodb-flush-log-at-trx-commit=0") as origin, Cluster() as cluster:
+        client, players = cluster.connect(), random.sample(range(rows // 10), rows // 10)
+        origin.ask(f"""SET sql_log_bin = 0; CREATE TABLE probe (id int PRIMARY KEY);
+            CREATE TABLE players (id bigint PRIMARY KEY) SELECT seq AS id FROM seq_0_to_{len(players)};
+            {ORDERS}; ALTER TABLE orders ADD FOREIGN KEY (player) REFERENCES players (id) ON DELETE CASCADE;
+            INSERT INTO orders SELECT seq, pow(rand(), 2) * {len(players)}, 'paid', rand() * 1e3, seq % 5, 'NL', now(6), md5(rand()) FROM seq_1_to_{rows}""")
+        print("the copy:", timed(cluster, client, f"CREATE SOURCE s FROM MYSQL '{URL}' FOR ALL TABLES", "SELECT state = 'following' FROM silt.sources"))
+        client.execute("CHECKPOINT")
+
+        def step():
+            return f"DELETE FROM players WHERE id = {players.pop()}; UPDATE orders SET quantity = 7 WHERE id = {random.randrange(rows)};\n"
+
+        for run in range(3):
+            client.execute("ALTER SOURCE s PAUSE")
+            began = time.monotonic()
+            origin.ask("".join(step() for _ in range(rows // 200)) + f"INSERT INTO probe VALUES ({run})")
+            print(f"{rows // 200} deletes of a player: MariaDB {time.monotonic() - began:.2f} s,", end=" ")
+            print(timed(cluster, client, "ALTER SOURCE s RESUME", f"SELECT true FROM probe WHERE id = {run}"))
+        delays(client, lambda id: origin.ask(f"BEGIN; {step()} INSERT INTO probe VALUES ({id}); COMMIT"))
+        origin.expect_mirror(client, f"({SUMS.replace('(total)', '(total) AS total')}) v")
+        print("rows copied in all:", outcome(client, "SELECT rows_copied FROM silt.sources"))
+
+
 def time_sink(rows):
     plugins = {"plugin.path": os.environ["PLUGINS"]}
     with Origin() as origin, Postgres() as peer, Broker() as broker, Connect(broker, **plugins) as connect, Cluster() as cluster:
@@ -151,4 +176,4 @@ def time_sink(rows):
 
 if __name__ == "__main__":
     kafka.JAVA = tuple(word for word in kafka.JAVA if word != "-XX:TieredStopAtLevel=1")
-    {"kafka": time_kafka, "mysql": time_mysql, "sink": time_sink}[sys.argv[1]](int(sys.argv[2]))
+    {"kafka": time_kafka, "mysql": time_mysql, "cascade": time_cascades, "sink": time_sink}[sys.argv[1]](int(sys.argv[2]))

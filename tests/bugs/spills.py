@@ -16,7 +16,7 @@ def a_sort_of_wide_rows_spills_and_succeeds():
 
 def assert_spills(query, few, many, answer):
     """A query may hold 16 MiB here. `query` and `answer` are functions of a number of rows."""
-    with Cluster("--query-nodes", 1, "--query-memory", "1GiB", "--set", "engine.memory_bytes=32MiB,engine.threads=2") as cluster:
+    with Cluster("--query-nodes", 1, "--query-memory", "1GiB", "--set", "engine.memory_bytes=21845KiB,engine.threads=2") as cluster:
         connection = cluster.connect()
         assert outcome(connection, query(few)) == [(answer(few),)]
         found = outcome(connection, query(many))

@@ -208,3 +208,34 @@ def a_cluster_works_on_minio():
 def a_cluster_works_on_a_versioned_bucket_of_minio_and_warns_of_it():
     """B-6."""
     assert "keeps versions" in live_a_life_on_minio(is_versioned=True), "no node has warned of the versions"
+
+
+@case
+def a_leader_lists_the_past_of_a_versioned_bucket_only_once():
+    """Garbage is planted among the newest objects, and among the oldest, where only a walk past the delete markers finds it."""
+    s3 = start_minio()
+    s3.put_bucket_versioning(Bucket="silt", VersioningConfiguration={"Status": "Enabled"})
+
+    def keys():
+        return {it["Key"] for page in s3.get_paginator("list_objects_v2").paginate(Bucket="silt") for it in page["Contents"]}
+
+    def plant(*names):
+        for name in names:
+            s3.put_object(Bucket="silt", Key=name, Body=b"garbage")
+        return set(names)
+
+    with disks.cluster(*ON_S3, "--set", disks.HURRIED) as cluster:
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+        for key in range(4):
+            disks.run(db, f"INSERT INTO t VALUES ({key})", "CHECKPOINT")
+            until(lambda: any(name.endswith(".manifest") for name in keys()))
+            job, checkpoint = (os.path.dirname(max(name for name in keys() if name.endswith(kind))) for kind in (".parquet", ".manifest"))
+            recent = plant(f"{job}/0-0.late", checkpoint.replace("checkpoints", "rollups/7") + "/0-last.cells")
+            assert happens(lambda recent=recent: not recent & keys(), 60), f"{recent & keys()} were not collected"
+        old = plant(f"{os.path.dirname(job)}/{1:016}/0-0.late")
+        assert not happens(lambda: not old & keys(), 10), "the leader has listed its first job again"
+        cluster.silt("down")
+        cluster.up()
+        assert happens(lambda: not old & keys(), 90), "a new leader has left old garbage"
+        assert disks.answer(cluster, "SELECT count(*) FROM t") == [(4,)], "rows were lost"

@@ -15,7 +15,7 @@ class Lists(unittest.TestCase):
         modules = [importlib.import_module(path.stem) for path in HERE.glob("*.py")]
         written = [f"{module.__name__}.{name}" for module in modules for name, it in vars(module).items() if hasattr(it, "is_case")]
         self.assertCountEqual([case.name for case in cases()], written)
-        self.assertLessEqual({trait for case in cases() for trait in case.traits}, {"large", "alone", *PROBES})
+        self.assertLessEqual({trait for case in cases() for trait in case.traits}, {"large", "alone", "exact", *PROBES})
 
     def test_every_open_bug_has_a_case_that_shows_it(self):
         self.assertCountEqual([bug for bug, *_ in rows("open.txt")], {case.bug for case in cases() if case.expected != "holds"})

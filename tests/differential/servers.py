@@ -20,6 +20,7 @@ class Servers:
     binary: str
     folder: str
     port: int
+    silt_options: tuple = ()
 
     def silt(self, timeout="30s"):
         return connect(self.port, "silt", timeout)
@@ -29,7 +30,7 @@ class Servers:
 
     def start_silt(self):
         """Starts the cluster, or those of its nodes that have died."""
-        command = [self.binary, "up", "--dir", f"{self.folder}/silt", "--port", str(self.port)]
+        command = [self.binary, "up", "--dir", f"{self.folder}/silt", "--port", str(self.port), *self.silt_options]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def panics(self):
@@ -38,12 +39,12 @@ class Servers:
 
 
 @contextlib.contextmanager
-def started(binary, port):
+def started(binary, port, silt_options=()):
     programs = "/usr/lib/postgresql/15/bin"
     # PostgreSQL will not run as root.
     user = {"user": "postgres"} if os.geteuid() == 0 else {}
     with tempfile.TemporaryDirectory() as folder:
-        servers, data = Servers(os.path.abspath(binary), folder, port), f"{folder}/postgres"
+        servers, data = Servers(os.path.abspath(binary), folder, port, tuple(silt_options)), f"{folder}/postgres"
 
         def postgres(program, *words, check=True):
             command = [f"{programs}/{program}", "-D", data, *words]

@@ -20,15 +20,16 @@ CORES_A_MILLION_CHANGES = {"log": 3.5, "delta": 8.8, "txn": 5.2}
 SCAN_SECONDS_A_ROW = 3.4e-9
 WORKER_SECONDS_A_TILE = 0.002
 
-# From a profile of `viewers` at 10 million rows: to gather a dead row, and to sum a changed one into one copy of one rollup.
-GATHER_SECONDS, SUM_SECONDS = 2.9e-6, 0.17e-6
+# From a profile at 20 million rows: to feed a changed row, and to sum it into one copy of a rollup that skips none.
+FEED_SECONDS, SUM_SECONDS = 1.4e-6, 0.17e-6
 ROLLUPS, HOLDERS = 21, 2
-# For each change of the stream, this many orders die, and this many die or are born.
-DEATHS_A_CHANGE, SIGNED_ROWS_A_CHANGE = 0.72, 1.62
+# For each change of the stream, this many orders die or are born.
+SIGNED_ROWS_A_CHANGE = 1.62
 
 # Seen only at 2 billion.
 INDEX_BYTES_A_KEY = 3.8
 CACHED_BYTES_A_ROW = 48
+ROLLUP_COLUMN_BYTES_A_ROW = 37
 
 # From the benchmark's definition: each window's share of the tiles, and of the rows.
 TILES = 8
@@ -37,6 +38,7 @@ WINDOWS = {"hour": (0.30, 1 / 17 / 24), "day": (0.45, 1 / 17), "week": (0.20, 7 
 REPLICAS = 2
 FILE_BYTES = 256 * 2**20
 RUN_ROWS = 2**19
+CACHE_BYTES_A_CORE = 4 * 2**30 * 36 / 64
 
 # Assumed: round list prices, in dollars, within one zone.
 HOURS_A_MONTH = 730
@@ -65,8 +67,7 @@ def size(rows, changes, dashboards, query_nodes, query_cores, delta_nodes, slope
     cores["rollups"] = 0
     if slope_ns:
         seconds = dashboard_seconds(rows, query_nodes, 0) + rows * slope_ns / 1e9
-        summing = SIGNED_ROWS_A_CHANGE * SUM_SECONDS * ROLLUPS * HOLDERS
-        cores["rollups"] = changes * (DEATHS_A_CHANGE * GATHER_SECONDS + summing)
+        cores["rollups"] = changes * SIGNED_ROWS_A_CHANGE * (FEED_SECONDS + SUM_SECONDS * ROLLUPS * HOLDERS)
     stream_cores = cores["txn"] + cores["rollups"]
     disk_gb = 3 * LOG_DISK_GB + delta_nodes * (index_gb + DELTA_SPILL_GB) + query_nodes * cache_gb
     dollars = {
@@ -81,6 +82,7 @@ def size(rows, changes, dashboards, query_nodes, query_cores, delta_nodes, slope
         "files": parquet / FILE_BYTES,
         "key indexes on each delta node, GB": index_gb,
         "cache on each query node, GB": cache_gb,
+        "rollups' columns, % of cache memory": 100 * rows * ROLLUP_COLUMN_BYTES_A_ROW / fleet_cores / CACHE_BYTES_A_CORE,
         **{f"busy cores: {role}": busy for role, busy in cores.items()},
         "CPU for a dashboard, s": seconds,
         "query cores busy, %": 100 * (dashboards * seconds + stream_cores) / fleet_cores,

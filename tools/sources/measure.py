@@ -10,6 +10,7 @@ many    follows many sources at once, and reports what they cost
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -17,19 +18,18 @@ import shutil
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import psycopg
 
 BALANCES = "SELECT count(*), sum(abalance), sum(aid::bigint * abalance) FROM pgbench_accounts"
-SOURCES_PER_SERVER = 16
 Connection = psycopg.Connection[tuple[Any, ...]]
 
 
 def run(*line: object, user: str | None = None) -> str:
-    return subprocess.run([str(word) for word in line], check=True, capture_output=True, text=True, user=user, cwd="/").stdout
+    return subprocess.run([str(word) for word in line], check=True, stdout=subprocess.PIPE, text=True, user=user, cwd="/").stdout
 
 
 def row(connection: Connection, sql: str) -> tuple[Any, ...]:
@@ -47,12 +47,12 @@ class Rig:
         self.origin = psycopg.connect(self.url, autocommit=True)
         self.silt = psycopg.connect(f"postgres://silt@127.0.0.1:{options.port}/silt", autocommit=True)
 
-    def start_postgres(self, number: int, buffers: str) -> str:
+    def start_postgres(self, number: int, buffers: str, segment_mib: int = 16) -> str:
         port, data = self.options.port + 999 - number, self.folder / f"postgres-{number}"
         settings = f"-p {port} -k '' -c wal_level=logical -c fsync=off -c shared_buffers={buffers}"
-        settings += f" -c max_replication_slots={2 * SOURCES_PER_SERVER} -c max_wal_senders={2 * SOURCES_PER_SERVER}"
+        settings += f" -c max_replication_slots={2 * self.options.per_server} -c max_wal_senders={2 * self.options.per_server}"
         control = self.options.postgres / "pg_ctl", "-D", data, "-l", data / "log", "-o", settings, "-m", "immediate"
-        run(self.options.postgres / "initdb", "-D", data, "-A", "trust", "--no-sync", user="postgres")
+        run(self.options.postgres / "initdb", "-D", data, "-A", "trust", "--no-sync", f"--wal-segsize={segment_mib}", user="postgres")
         run(*control, "start", user="postgres")
         self.stack.callback(run, *control, "stop", user="postgres")
         return f"postgres://postgres@127.0.0.1:{port}/postgres"
@@ -84,13 +84,13 @@ class Rig:
         [number] = row(self.origin, "INSERT INTO probe SELECT coalesce(max(id), 0) + 1 FROM probe RETURNING id")
         return f"SELECT count(*) FROM probe WHERE id = {number}"
 
-    def delays(self, load: subprocess.Popen[bytes]) -> str:
+    def delays(self, load: subprocess.Popen[bytes], probe: Callable[[], str]) -> str:
         found = []
         while load.poll() is None:
-            found.append(1000 * self.seconds_until(self.probe(), 0.001))
+            found.append(1000 * self.seconds_until(probe(), 0.001))
             time.sleep(random.random() / 20)
         found.sort()
-        return f"delay p50 {found[len(found) // 2]:.0f} ms, p99 {found[len(found) * 99 // 100]:.0f} ms, of {len(found)}"
+        return f"delay p50 {found[len(found) // 2]:.0f} ms, p99 {found[len(found) * 99 // 100]:.0f} ms, worst {found[-1]:.0f} ms, of {len(found)}"
 
     def check(self, query: str) -> None:
         self.seconds_until(self.probe())
@@ -107,7 +107,18 @@ class Rig:
 
         nodes = self.nodes()
         before = {node["pid"]: cpu_seconds(node["pid"]) for node in nodes}
+        postmasters = {file.read_text().split()[0] for file in self.folder.glob("postgres-*/postmaster.pid")}
+
+        def servers_cpu_seconds() -> float:
+            total = 0.0
+            for pid in run("ps", "-o", "pid=", "--ppid", ",".join(postmasters)).split():
+                with contextlib.suppress(OSError):
+                    total += cpu_seconds(int(pid))
+            return total
+
+        servers_before = servers_cpu_seconds()
         yield
+        print(f"  PostgreSQL's lasting processes: {servers_cpu_seconds() - servers_before:.1f} CPU s")
         for role in "query", "log", "delta":
             pids = [node["pid"] for node in nodes if node["role"] == role]
             peak = max(int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) for pid in pids)
@@ -132,7 +143,7 @@ def delay(rig: Rig) -> None:
     rig.fill(1_000_000)
     rig.mirror()
     for _ in range(3):
-        print(rig.delays(rig.pgbench("-n", "-c4", "-Mprepared", "-R1000", "-T20")))
+        print(rig.delays(rig.pgbench("-n", "-c4", "-Mprepared", "-R1000", "-T20"), rig.probe))
     rig.check(BALANCES)
 
 
@@ -141,7 +152,7 @@ def rate(rig: Rig) -> None:
     rig.mirror()
     [publication] = row(rig.origin, "SELECT pubname FROM pg_publication")
     for kind in ["pgbench", "updates of 1,000 rows"] * 3:
-        rig.silt.execute("ALTER SOURCE s PAUSE")
+        rig.silt.execute("ALTER SOURCE s0 PAUSE")
         [start] = row(rig.silt, "SELECT sequence FROM silt.sources")
         if kind == "pgbench":
             rig.pgbench("-n", "-c4", "-j4", "-Mprepared", "-t25000").wait()
@@ -159,21 +170,21 @@ def rate(rig: Rig) -> None:
         peer_seconds = time.monotonic() - began
         rig.origin.execute("SELECT pg_drop_replication_slot('peer')")
         with rig.cost():
-            rig.silt.execute("ALTER SOURCE s RESUME")
+            rig.silt.execute("ALTER SOURCE s0 RESUME")
             print(f"{kind}: pg_recvlogical {peer_seconds:.2f} s, Silt {rig.seconds_until(arrived):.2f} s")
     rig.check(BALANCES)
 
 
 def many(rig: Rig) -> None:
-    """Each source of a server decodes all of its log, so the sources are spread over many. The probe has one of its own."""
+    """Each source of a server decodes all of its log, so the sources are spread over many."""
     # Their 1,600 processes would crowd Silt off any core that they shared with it.
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[len(cores) // 4 :])
-    seconds, urls = 20, [rig.start_postgres(1 + at, "8MB") for at in range(rig.options.sources // SOURCES_PER_SERVER)]
+    seconds, urls = 20, [rig.start_postgres(1 + at, "4MB", 1) for at in range(rig.options.sources // rig.options.per_server)]
     os.sched_setaffinity(0, cores)
     rig.origin.execute("CREATE TABLE probe (id int PRIMARY KEY)")
     servers = {url: psycopg.connect(url, autocommit=True) for url in urls}
-    tables = [(url, f"t{server}_{at}") for server, url in enumerate(urls) for at in range(SOURCES_PER_SERVER)]
+    tables = [(url, f"t{server}_{at}") for server, url in enumerate(urls) for at in range(rig.options.per_server)]
     for url, table in tables:
         servers[url].execute(f"CREATE TABLE {table} (id int PRIMARY KEY, n int); INSERT INTO {table} SELECT generate_series(0, 999), 0")
     with rig.cost():
@@ -182,21 +193,31 @@ def many(rig: Rig) -> None:
         time.sleep(seconds)
         print(f"idle for {seconds} s")
     script = rig.folder / "script.sql"
-    script.write_text(f"""\\set t random_exponential(0, {SOURCES_PER_SERVER - 1}, 3)
+    script.write_text(f"""\\set t random_exponential(0, {rig.options.per_server - 1}, 3)
         \\set at random_exponential(0, 990, 3)
         UPDATE :prefix:t SET n = n + 1 WHERE id BETWEEN :at AND :at + 9""")
-    with rig.cost():
-        options = "-n", "-f", script, "-R", rig.options.changes / 10 / len(urls), "-T", seconds
-        loads = [rig.pgbench(*options, f"-Dprefix=t{server}_", url=url) for server, url in enumerate(urls)]
-        print(rig.delays(loads[-1]))
-        for load in loads:
-            load.wait()
-    changes = 0
-    for url, table in tables:
-        total, weighted = row(servers[url], f"SELECT sum(n), sum(n * id) FROM {table}")
-        rig.seconds_until(f"SELECT sum(n * id) = {weighted} FROM {table}")
-        changes += total
-    print(f"that was {changes // seconds} changes a second for {seconds} s")
+    marks = itertools.count(-1, -1)
+
+    def probe() -> str:
+        (url, table), mark = random.choice(tables), next(marks)
+        servers[url].execute(f"INSERT INTO {table} VALUES ({mark}, 0)")
+        return f"SELECT count(*) FROM {table} WHERE id = {mark}"
+
+    earlier_changes = 0
+    for _ in range(3):
+        with rig.cost():
+            options = "-n", "-f", script, "-R", rig.options.changes / 10 / len(urls), "-T", seconds
+            loads = [rig.pgbench(*options, f"-Dprefix=t{server}_", url=url) for server, url in enumerate(urls)]
+            print(rig.delays(loads[-1], probe))
+            for load in loads:
+                load.wait()
+        changes = 0
+        for url, table in tables:
+            total, weighted = row(servers[url], f"SELECT sum(n), sum(n * id) FROM {table}")
+            rig.seconds_until(f"SELECT sum(n * id) = {weighted} FROM {table}")
+            changes += total
+        print(f"that was {(changes - earlier_changes) // seconds} changes a second for {seconds} s")
+        earlier_changes = changes
 
 
 def main() -> None:
@@ -208,6 +229,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=16000, help="the first of 1,000")
     parser.add_argument("--rows", type=int, default=50_000_000, help="for copy")
     parser.add_argument("--sources", type=int, default=800, help="for many")
+    parser.add_argument("--per-server", type=int, default=8, help="sources of each PostgreSQL, for many")
     parser.add_argument("--changes", type=int, default=40_000, help="a second, for many")
     parser.add_argument("--patience", type=int, default=600, help="in seconds, for each step")
     options = parser.parse_args()

@@ -13,7 +13,7 @@ from pathlib import Path
 from suites import Suite
 
 # The shell is process 1 there: it reaps orphans, and its end ends the rest. So does the end of this process.
-ISOLATED = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
+ISOLATED = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--ipc", "--pid", "--kill-child", "--mount-proc"]
 ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
 
 

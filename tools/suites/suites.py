@@ -50,6 +50,8 @@ def scripts(budget_gigabytes: float) -> list[Suite]:
         Suite("edges", [PYTHON, "tests/differential/edges.py", SILT], cores=6, gigabytes=4),
         Suite("arithmetic", [PYTHON, "tests/differential/arithmetic.py", SILT], cores=2, gigabytes=3),
         Suite("shapes", [PYTHON, "tests/differential/shapes.py", SILT], cores=5, gigabytes=6),
+        Suite("analysts", [PYTHON, "tests/differential/analysts.py", SILT], cores=4, gigabytes=4),
+        Suite("spilled_joins", [PYTHON, "tests/differential/spilled_joins.py", SILT], cores=2, gigabytes=3),
         Suite("tools", unittests("tests/tools", ".venv/tools/bin/python"), cores=2, gigabytes=3),
         Suite("superset", [PYTHON, "tests/superset/run.py", SILT], cores=1, gigabytes=3),
         Suite("watching", unittests("tests/watching"), cores=3, gigabytes=5),

@@ -4,8 +4,8 @@
 //! its upkeep takes. One that is not used is dropped when its upkeep has cost as much as building it again would.
 //! Costs are in rows scanned. journal/automatic-rollups.md has the reasons for the constants.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use datafusion::logical_expr::execution_props::ExecutionProps;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use silt_core::catalog::{AutoRollup, AutoRollupEdit, AutoRollups, Catalog, Role, RollupLease};
-use silt_core::{Error, Result, TableId, UnixMillis};
+use silt_core::{ColumnId, Error, Result, TableId, UnixMillis};
 use silt_exec::settings::EngineSettings;
 use silt_host::Clock;
 use silt_log::{LogClient, Maintenance};
@@ -24,23 +24,25 @@ use silt_scan::reader::TableReader;
 use tokio::time::{Instant, sleep};
 
 use crate::demand::{DemandKey, Demands, UnmetDemand, share_beyond_luck};
+use crate::groups::{dearest_groups, paid};
 use crate::proposals::Proposer;
 use crate::reach::{are_in_one_line, successor};
 use crate::stored::definition_of;
 use crate::table_facts::PartCounts;
-use crate::upkeep_cost::{CHANGE_COST, ChangeRates};
+use crate::upkeep_cost::{CHANGE_COST, ChangeRates, UpkeepRate};
 
 /// What a row of a build costs.
 const BUILD_COST: f64 = 16.0;
 /// A shape recurs if it has come this often, over this many intervals.
 const MIN_QUERIES: u64 = 3;
 const MIN_INTERVALS: u32 = 6;
+/// One interval will do for a shape that has come this often, and has cost this much. Such a crowd may be swamping the fleet.
+const CROWD_QUERIES: u64 = 32;
+const CROWD_COST: u64 = 1 << 30;
 /// After this many queries with the same values in their conditions, those are taken for constants.
 const MIN_QUERIES_OF_SAME_VALUES: u64 = 8;
 /// The shortest lease, in intervals. A demand that was declined waits as long.
 const LEASE_INTERVALS: u32 = 120;
-/// Each takes a few samples of its table.
-const MAX_WEIGHED_PER_ROUND: usize = 4;
 /// The memory of more nodes is not counted on, since a fleet may shrink at any time.
 const MAX_COUNTED_NODES: u64 = 4;
 /// Sizes are remembered for this many of the shortest leases.
@@ -224,17 +226,11 @@ impl Advisor {
         let all: Vec<(DemandKey, UnmetDemand)> = demands.0.lock().clone().into_iter().collect();
         let is_ripe = |demand: &UnmetDemand| {
             demand.queries >= MIN_QUERIES
-                && demand.last_seen - demand.first_seen >= self.interval * MIN_INTERVALS
+                && demand.last_seen - demand.first_seen >= self.time_to_recur(demand)
                 && demand.last_seen > self.settled
-                && demand.declined_until.is_none_or(|until| demand.last_seen > until)
+                && !demand.is_declined()
         };
-        let groups = all.iter().filter(|(_, demand)| is_ripe(demand)).map(|(key, leader)| {
-            let served =
-                all.iter().filter(|(other, demand)| other.0 == key.0 && leader.wanted.has_keys_of(&demand.wanted));
-            (key, leader, served.map(|(_, demand)| demand).collect_vec())
-        });
-        let paid = |served: &[&UnmetDemand]| served.iter().fold(0_u64, |paid, demand| paid.saturating_add(demand.paid));
-        let dearest = groups.k_largest_by_key(MAX_WEIGHED_PER_ROUND, |(.., served)| paid(served)).collect_vec();
+        let dearest = dearest_groups(&all, is_ripe, self.settled);
         let mut watched: BTreeMap<TableId, Arc<SiltTable>> = BTreeMap::new();
         for (key, leader, served) in dearest {
             let table = &*match watched.entry(key.0) {
@@ -246,26 +242,36 @@ impl Advisor {
                 }
             };
             let nodes = table.snapshot().catalog().members_with(Role::Query).count().max(1) as u64;
-            let has_rollups = !rollups.of_table(key.0).is_empty();
-            let Some(upkeep_rate) = self.change_rates.upkeep_rate(key.0, has_rollups, nodes) else { continue };
-            let upkeep_rate = upkeep_rate * self.min_gain_ratio;
+            let others = rollups.of_table(key.0);
+            let fed_columns = others.iter().flat_map(|(_, other)| other.definition().columns_read());
+            let fed_columns = BTreeSet::from_iter(fed_columns.map(|column| column.id));
+            let share = self.min_gain_ratio / nodes as f64;
+            let Some(upkeep_rate) = self.change_rates.upkeep_rate(key.0, !others.is_empty(), share) else { continue };
             let paid_rate: f64 = served.iter().map(|it| it.paid as f64 / self.seconds_of(it)).sum();
             // The other nodes have most likely paid as much.
-            let is_dear = paid(&served) >= table.prune(&[]).await?.live_rows() / nodes && paid_rate > upkeep_rate;
+            let is_dear = paid(&served) >= table.prune(&[]).await?.live_rows() / nodes
+                && paid_rate > upkeep_rate.with_new_columns(0);
             let narrow = leader.for_its_values.clone().filter(|_| leader.queries >= MIN_QUERIES_OF_SAME_VALUES);
             let narrow = narrow.map(|wanted| UnmetDemand { wanted, ..leader.clone() });
             let tries = [(leader, served)].into_iter().chain(narrow.iter().map(|narrow| (narrow, vec![narrow])));
             for (leader, served) in tries.filter(|_| is_dear).collect_vec() {
-                if let Some(rollup) = self.best_proposal(table, leader, &served, upkeep_rate, room).await {
+                if let Some(rollup) =
+                    self.best_proposal(table, leader, &served, (upkeep_rate, &fed_columns), room).await
+                {
                     tracing::info!(table = %key.0, id = self.next_id, bytes = rollup.expected_bytes, keys = %leader.wanted.key_names(), "making a rollup for queries that recur");
+                    // Another node may get in first with another rollup, and these demands then stand.
+                    let create = Maintenance::AutoRollup(AutoRollupEdit::Create(self.next_id, Arc::new(rollup)));
+                    if self.log.propose(create).await?.edits.is_empty() {
+                        return Ok(());
+                    }
                     demands.0.lock().retain(|other, demand| {
                         other != key && (other.0 != key.0 || !leader.wanted.has_keys_of(&demand.wanted))
                     });
-                    return self.propose(AutoRollupEdit::Create(self.next_id, Arc::new(rollup))).await;
+                    return Ok(());
                 }
             }
-            let until = Instant::now() + if is_dear { self.shortest_lease() } else { self.interval * MIN_INTERVALS };
-            demands.0.lock().entry(*key).and_modify(|demand| demand.declined_until = Some(until));
+            let pause = if is_dear { self.shortest_lease() } else { self.interval * MIN_INTERVALS };
+            demands.0.lock().entry(*key).and_modify(|demand| demand.decline(pause));
         }
         Ok(())
     }
@@ -275,7 +281,7 @@ impl Advisor {
         table: &SiltTable,
         leader: &UnmetDemand,
         served: &[&UnmetDemand],
-        upkeep_rate: f64,
+        (upkeep_rate, fed_columns): (UpkeepRate, &BTreeSet<ColumnId>),
         room: u64,
     ) -> Option<AutoRollup> {
         let proposer = Proposer {
@@ -286,6 +292,7 @@ impl Advisor {
             max_bytes: self.max_bytes,
             room,
             upkeep_rate,
+            fed_columns,
             lease: self.lease(self.shortest_lease()),
             leader,
             served: served.iter().map(|&demand| (demand, self.seconds_of(demand))).collect(),
@@ -293,7 +300,11 @@ impl Advisor {
         proposer.best().await
     }
 
+    fn time_to_recur(&self, demand: &UnmetDemand) -> Duration {
+        self.interval * if demand.queries >= CROWD_QUERIES && demand.paid >= CROWD_COST { 1 } else { MIN_INTERVALS }
+    }
+
     fn seconds_of(&self, demand: &UnmetDemand) -> f64 {
-        demand.first_seen.elapsed().max(self.interval * MIN_INTERVALS).as_secs_f64() / share_beyond_luck(demand.queries)
+        demand.first_seen.elapsed().max(self.time_to_recur(demand)).as_secs_f64() / share_beyond_luck(demand.queries)
     }
 }

@@ -11,6 +11,8 @@ use silt_matching::{BUCKET_UNITS, Expense, WantedRollup};
 use tokio::time::Instant;
 
 const MAX_DEMANDS: usize = 1024;
+/// A demand that was declined is weighed again once it has paid this many times as much.
+const REWEIGHED_GROWTH: u64 = 4;
 /// A demand is counted afresh after this long, so that its rate is a recent one.
 const MAX_AGE: Duration = Duration::from_secs(4 * 3600);
 
@@ -35,8 +37,19 @@ pub(crate) struct UnmetDemand {
     pub used_rollups: bool,
     pub first_seen: Instant,
     pub last_seen: Instant,
-    /// It was found not to be worth a rollup, and is weighed again if it comes after this.
-    pub declined_until: Option<Instant>,
+    /// Until when it has been found not to be worth a rollup, and what it had paid by then.
+    pub declined: Option<(Instant, u64)>,
+}
+
+impl UnmetDemand {
+    pub fn decline(&mut self, pause: Duration) {
+        self.declined = Some((Instant::now() + pause, self.paid));
+    }
+
+    /// A demand may grow suddenly, as when a fleet that it swamps has been relieved of another.
+    pub fn is_declined(&self) -> bool {
+        self.declined.is_some_and(|(until, paid)| self.last_seen <= until && self.paid / REWEIGHED_GROWTH < paid)
+    }
 }
 
 #[derive(Default)]
@@ -64,7 +77,7 @@ impl Demands {
             used_rollups,
             first_seen: now,
             last_seen: now,
-            declined_until: None,
+            declined: None,
         };
         let mut demands = self.0.lock();
         if demands.len() >= MAX_DEMANDS
@@ -99,6 +112,23 @@ pub(crate) fn share_beyond_luck(queries: u64) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_declined_demand_is_weighed_again_once_it_has_grown() {
+        let demands = Demands::default();
+        let is_declined_after = |paid| {
+            let (wanted, for_its_values, used_rollups, edges, cuts, since) = Default::default();
+            demands.record(
+                TableId(1),
+                Expense { wanted, for_its_values, rows: paid, paid, used_rollups, edges, cuts, since },
+            );
+            demands.0.lock().values().all(UnmetDemand::is_declined)
+        };
+        assert!(!is_declined_after(1000));
+        demands.0.lock().values_mut().for_each(|demand| demand.decline(Duration::from_secs(600)));
+        assert!(is_declined_after(1000));
+        assert!(!is_declined_after(5000));
+    }
 
     #[test]
     fn a_few_queries_count_for_less_than_half_and_many_nearly_in_full() {

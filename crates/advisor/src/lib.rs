@@ -7,6 +7,7 @@
 //! | module | what it holds |
 //! |---|---|
 //! | `demand` | What this node's queries have paid for want of each rollup. |
+//! | `groups` | Which demands one rollup could serve together. |
 //! | `table_facts` | How fast a table changes, how its values are spread, and how many cells a rollup of it would have. |
 //! | `upkeep_cost` | What one more rollup of a table would cost to keep. |
 //! | `stored` | A rollup's expressions, as the catalog has them. |
@@ -18,6 +19,7 @@
 
 mod advisor;
 mod demand;
+mod groups;
 mod proposals;
 mod reach;
 mod stored;

@@ -3,7 +3,7 @@
 //! Each form is sized from a sample. Of those that take a fair share of the memory at most, the one that gains most is chosen, or
 //! a smaller one that gains nearly as much. Costs are in rows scanned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
@@ -11,8 +11,8 @@ use datafusion::common::DFSchema;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use itertools::Itertools;
-use silt_core::Result;
 use silt_core::catalog::{AutoRollup, RollupLease};
+use silt_core::{ColumnId, Result};
 use silt_matching::{BUCKET_UNITS, CELL_COST, FileRanges, RollupDesign, WantedRollup};
 use silt_rollup::{RollupDefinition, RollupShape};
 use silt_scan::leaf::{ScanSpec, SiltTable};
@@ -23,6 +23,7 @@ use crate::demand::UnmetDemand;
 use crate::reach::starting_at;
 use crate::stored::{definition_of, encoded};
 use crate::table_facts::{cells_per_row, quantiles};
+use crate::upkeep_cost::UpkeepRate;
 
 /// A value's slice is taken to have this share of the cells. Popular values are asked for most.
 const SLICE_SHARE: f64 = 0.125;
@@ -41,7 +42,9 @@ pub(crate) struct Proposer<'a> {
     pub sizes: Vec<(&'a AutoRollup, u64)>,
     pub max_bytes: u64,
     pub room: u64,
-    pub upkeep_rate: f64,
+    pub upkeep_rate: UpkeepRate,
+    /// The columns that the table's rollups read already.
+    pub fed_columns: &'a BTreeSet<ColumnId>,
     pub lease: RollupLease,
     pub leader: &'a UnmetDemand,
     /// The demands whose keys the leader has, and for how many seconds each has been counted.
@@ -57,7 +60,6 @@ impl Proposer<'_> {
     pub async fn best(&self) -> Option<AutoRollup> {
         let all = self.proposals().await;
         let mut all = all.inspect_err(|error| tracing::debug!(%error, "a wanted rollup cannot be made")).ok()?;
-        all.retain(|it| it.gain_rate > self.upkeep_rate);
         let bytes_of = |ratio| (self.max_bytes as f64 * ratio) as u64;
         let fair = all.iter().map(|it| it.rollup.expected_bytes).min()?.max(bytes_of(FAIR_RATIO));
         all.retain(|it| it.rollup.expected_bytes <= fair);
@@ -115,6 +117,8 @@ impl Proposer<'_> {
             Some((starting_at(&whole, table, time?, since)?, Some(since), rows))
         };
         let starts = [served.iter().filter_map(|(it, _)| it.since).min(), self.leader.since].into_iter().flatten();
+        let new_columns = definition.columns_read().iter().filter(|it| !self.fed_columns.contains(&it.id)).count();
+        let upkeep_rate = self.upkeep_rate.with_new_columns(new_columns);
         let (mut proposals, mut has_room) = (Vec::new(), false);
         for (mut rollup, since, rows) in [(whole.clone(), None, rows)].into_iter().chain(starts.filter_map(recent)) {
             let bytes = rows as f64 * cells_per_row * definition.schema().fields().len() as f64 * BYTES_PER_VALUE;
@@ -135,8 +139,8 @@ impl Proposer<'_> {
             if gain(self.leader) >= self.leader.paid as f64 / 2.0
                 && !known.any(|other| start_of(other).is_some_and(|start| start <= since))
             {
-                let gain_rate = served.iter().map(|(demand, seconds)| gain(demand) / seconds).sum();
-                proposals.push(RollupProposal { rollup, gain_rate });
+                let gain_rate: f64 = served.iter().map(|(demand, seconds)| gain(demand) / seconds).sum();
+                proposals.extend((gain_rate > upkeep_rate).then_some(RollupProposal { rollup, gain_rate }));
             }
         }
         Ok(has_room.then_some(proposals))

@@ -15,7 +15,7 @@ use silt_core::{Result, Value};
 use silt_host::ByteBudget;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const HOUR: i64 = 3_600_000_000;
 const HOURS: i64 = 17 * 24;

@@ -30,6 +30,7 @@ pub(crate) const MAX_SPAN: u64 = 1 << 25;
 const MAX_LISTED_SPAN: u32 = 256;
 /// The most bytes of words that are sorted at once, which is some kilobytes for each of a block's.
 const MAX_WORDS_BYTES: usize = 64 << 20;
+const COMPARED_DOMAINS: usize = 8;
 const RECENT_VALUES: usize = 1024;
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 /// After this many codes, a short domain has often been seen whole.
@@ -50,6 +51,7 @@ pub(crate) enum KeyValue<'a> {
 }
 
 /// How the codes of one domain become those of a larger one.
+#[derive(Clone)]
 pub(crate) enum KeyRecoding {
     Shift { by: u32, null: u32, new_null: u32 },
     Table(Vec<u32>),
@@ -96,7 +98,7 @@ impl KeyDomain {
     }
 
     /// A domain with the values of all these, and the way from each to it. `None` if a long span would have to be listed.
-    pub fn union(domains: &[&Self]) -> Option<(Self, Vec<KeyRecoding>)> {
+    pub fn union<'a>(domains: &[&'a Self]) -> Option<(Self, Vec<KeyRecoding>)> {
         let shift = |domain: &Self, by, new_null| KeyRecoding::Shift { by, null: domain.len(), new_null };
         if let &[only] = domains {
             return Some((only.clone(), vec![shift(only, 0, only.len())]));
@@ -107,6 +109,18 @@ impl KeyDomain {
                 _ => shift(domain, 0, len),
             };
             return Some((Self::Span { first, len }, domains.iter().map(recoding).collect()));
+        }
+        // A key with few values has much the same ones in every run.
+        let mut distinct = Vec::<&Self>::new();
+        let place_of = |&domain: &&'a Self| {
+            let latest = distinct.iter().rev().take(COMPARED_DOMAINS).position(|other| domain.is_same_as(other));
+            distinct.extend(latest.is_none().then_some(domain));
+            distinct.len() - 1 - latest.unwrap_or(0)
+        };
+        let places = domains.iter().map(place_of).collect_vec();
+        if distinct.len() < domains.len() {
+            let (all, recodings) = Self::union(&distinct)?;
+            return Some((all, places.into_iter().map(|place| recodings[place].clone()).collect()));
         }
         let (mut integers, mut words) = (Vec::new(), Vec::new());
         for domain in domains {
@@ -123,6 +137,14 @@ impl KeyDomain {
         let table = |own: &&Self| KeyRecoding::of(ranks.by_ref().take(own.len() as usize).chain([all.len()]).collect());
         let recodings = domains.iter().map(table).collect();
         Some((all, recodings))
+    }
+
+    fn is_same_as(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Integers(own), Self::Integers(others)) => own == others,
+            (Self::Words(own), Self::Words(others)) => own.len() == others.len() && own.iter().eq(others.iter()),
+            _ => false,
+        }
     }
 
     fn span_over(domains: &[&Self]) -> Option<(i64, u32)> {

@@ -73,6 +73,12 @@ impl CellLayout {
         key + usize::from(self.periods.is_some())
     }
 
+    /// The period of a value of this key, if the periods are that key's.
+    pub(crate) fn period_of(&self, key: usize, value: i128) -> Option<i64> {
+        let periods = self.periods.filter(|periods| periods.key == key)?;
+        Some(i64::try_from(value).ok()?.div_euclid(periods.width))
+    }
+
     pub(crate) fn describes(&self, block: &CellBlock) -> bool {
         let have_words = self.periods.map(|_| false).into_iter().chain(self.keys.iter().map(KeyType::has_words));
         block.measures.len() == self.measures

@@ -11,14 +11,15 @@
 //! Once such stretches are too short to be worth a search, the remaining conditions test each cell.
 
 use std::ops::{Bound, Range};
+use std::sync::Arc;
 
 use itertools::Itertools;
 use silt_core::{Result, Value};
 use silt_part::vector::{Code, Codes};
-use silt_part::with_codes;
+use silt_part::{prefetch, with_codes};
 
 use crate::block::{CellBlock, CellPicks};
-use crate::key_column::{KeyDomain, partition_point};
+use crate::key_column::{KeyDomain, KeyValue, partition_point};
 use crate::key_type::KeyCut;
 use crate::layout::CellLayout;
 use crate::loops::those_passing;
@@ -26,6 +27,7 @@ use crate::request::{SliceRequest, ValueSet};
 
 /// Finding a stretch and searching it costs about as much as testing this many cells.
 const CELLS_PER_SEARCH: usize = 96;
+const MAX_PREFETCHED_CELLS: usize = 4096;
 
 /// Codes, in ranges that are sorted and apart.
 type CodeRanges = Vec<Range<u32>>;
@@ -66,8 +68,12 @@ fn codes_before(cut: &KeyCut, domain: &KeyDomain) -> u32 {
     }
 }
 
-/// A request's conditions, in the order of the keys.
-pub(crate) struct CellSearch(Vec<KeyCondition>);
+pub(crate) struct CellSearch {
+    /// In the order of the keys.
+    conditions: Vec<KeyCondition>,
+    /// No cell of an earlier period meets them.
+    first_period: Option<i64>,
+}
 
 /// The cells that searching has left of one block, and the tests that they have yet to pass.
 #[derive(Clone)]
@@ -92,18 +98,42 @@ impl CellSearch {
             let ranges = ranges.collect::<Result<_>>()?;
             Ok(KeyCondition { column: layout.column_of(key), has_null: set.has_null, ranges })
         };
-        request.conditions.iter().sorted_by_key(|(key, _)| key).map(condition).collect::<Result<_>>().map(Self)
+        let sorted = request.conditions.iter().sorted_by_key(|(key, _)| key);
+        let conditions: Vec<_> = sorted.clone().map(condition).collect::<Result<_>>()?;
+        let first_period = sorted.zip(&conditions).find_map(|(&(key, _), condition)| match condition.ranges[..] {
+            [(Some(KeyCut::Integer(low)), _)] if !condition.has_null => layout.period_of(key, low),
+            _ => None,
+        });
+        Ok(Self { conditions, first_period })
+    }
+
+    /// The blocks of a run that may have such cells.
+    pub fn blocks_of<'a>(&self, blocks: &'a [Arc<CellBlock>]) -> impl Iterator<Item = &'a CellBlock> {
+        let ends_before = |block: &CellBlock, period| block.keys[0].get(block.cells - 1) < KeyValue::Integer(period);
+        let first_period = self.first_period.filter(|_| blocks.len() > 1);
+        let start = first_period.map_or(0, |period| blocks.partition_point(|block| ends_before(block, period)));
+        blocks[start..].iter().map(|block| &**block).filter(|block| self.may_match(block))
     }
 
     /// Whether the block's domains have values that meet each condition.
-    pub fn may_match(&self, block: &CellBlock) -> bool {
-        self.0.iter().all(|condition| condition.ranges_in(&block.keys[condition.column].domain).next().is_some())
+    fn may_match(&self, block: &CellBlock) -> bool {
+        self.conditions
+            .iter()
+            .all(|condition| condition.ranges_in(&block.keys[condition.column].domain).next().is_some())
+    }
+
+    /// Asks for the keys of a small block that will be searched. Each step of a search would otherwise wait for memory in turn.
+    pub fn prefetch(&self, block: &CellBlock) {
+        let Some(last) = self.conditions.last().filter(|_| block.cells <= MAX_PREFETCHED_CELLS) else { return };
+        for key in &block.keys[..=last.column] {
+            with_codes!(&key.codes, codes => prefetch(codes));
+        }
     }
 
     pub fn search<'a>(&self, block: &'a CellBlock) -> FoundCells<'a> {
         let mut found =
             FoundCells { block, ranges: Vec::from_iter(Some(0..block.cells)), sorted_column: 0, tests: Vec::new() };
-        for condition in &self.0 {
+        for condition in &self.conditions {
             let key = &block.keys[condition.column];
             let wanted = condition.codes_in(&key.domain);
             if !key.has_nulls && wanted.first().is_some_and(|all| all.start == 0 && all.end >= key.domain.len()) {

@@ -21,6 +21,8 @@ use crate::search::{CellSearch, FoundCells};
 const SAMPLED_BLOCKS: usize = 4;
 /// It does not search the smallest runs, up to this many cells in all, but takes them to be like the others.
 const UNSEARCHED_CELLS: u64 = 1 << 16;
+/// The smallest runs come first, and were written a moment ago by another core.
+const PREFETCHED_BLOCKS: usize = 16;
 /// Reading this many cells takes about a millisecond.
 const CELLS_PER_YIELD: usize = 1 << 18;
 /// Making a cell of the answer costs about as much as reading this many.
@@ -51,9 +53,8 @@ impl RollupCells {
     pub fn cells_visited(&self, request: &SliceRequest) -> u64 {
         let Ok(search) = CellSearch::new(self.layout(), request) else { return self.cells() };
         let in_run = |run: &CellRun| {
-            let blocks = run.blocks.iter().filter(|block| search.may_match(block)).collect_vec();
-            let of_stretch =
-                |blocks: &[&std::sync::Arc<CellBlock>]| blocks.len() * search.search(blocks[blocks.len() / 2]).cells();
+            let blocks = search.blocks_of(&run.blocks).collect_vec();
+            let of_stretch = |blocks: &[&CellBlock]| blocks.len() * search.search(blocks[blocks.len() / 2]).cells();
             blocks.chunks(blocks.len().div_ceil(SAMPLED_BLOCKS).max(1)).map(of_stretch).sum::<usize>() as u64
         };
         let all = self.cells();
@@ -85,7 +86,9 @@ impl RollupCells {
     pub async fn slice_run(&self, request: &SliceRequest) -> Result<CellRun> {
         let search = CellSearch::new(self.layout(), request)?;
         let (mut found, mut turns) = (Vec::new(), Turns::default());
-        for block in self.blocks_for(&search) {
+        let blocks = self.runs().flat_map(|run| search.blocks_of(&run.blocks)).collect_vec();
+        blocks.iter().take(PREFETCHED_BLOCKS).for_each(|block| search.prefetch(block));
+        for block in blocks {
             found.extend(Some(search.search(block)).filter(|found| found.cells() > 0));
             turns.spend(block.cells / 16).await;
         }
@@ -118,10 +121,6 @@ impl RollupCells {
             blocks.push(block.kept_in(&unbounded)?);
         }
         Ok(CellRun::of(blocks))
-    }
-
-    fn blocks_for(&self, search: &CellSearch) -> Vec<&CellBlock> {
-        self.runs().flat_map(|run| &*run.blocks).map(|block| &**block).filter(|block| search.may_match(block)).collect()
     }
 
     fn picked(&self, block: &CellBlock, picks: &CellPicks, request: &SliceRequest) -> Option<CellBlock> {

@@ -11,6 +11,7 @@ use axum::{Extension, Router, middleware};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use silt_host::strangers::first_to_close;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -38,7 +39,7 @@ pub struct Console {
     pub extension: (&'static str, Router),
 }
 
-/// A connection carries one request. When there are too many, the oldest that has not logged in is closed.
+/// A connection carries one request. When there are too many, one that has not logged in is closed.
 pub async fn serve(mut listener: TcpListener, console: Console) -> Infallible {
     let Console { connect, tls, is_insecure, host_name, extension: (script, routes) } = console;
     let router = page::routes(script)
@@ -55,7 +56,9 @@ pub async fn serve(mut listener: TcpListener, console: Console) -> Infallible {
         let (socket, address) = Listener::accept(&mut listener).await;
         open.retain(|(_, task)| !task.is_finished());
         if open.len() == MAX_CONNECTIONS {
-            let Some(oldest) = open.iter().position(|(visitor, _)| !visitor.has_logged_in.load(Relaxed)) else {
+            let strangers = open.iter().enumerate().filter(|(_, (visitor, _))| !visitor.has_logged_in.load(Relaxed));
+            let strangers = Vec::from_iter(strangers.map(|(index, (visitor, _))| (visitor.address.ip(), index)));
+            let Some(oldest) = first_to_close(strangers.into_iter()) else {
                 continue;
             };
             drop(open.remove(oldest));

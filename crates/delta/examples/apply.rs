@@ -30,7 +30,7 @@ use silt_store::Store;
 use tokio::time::Instant;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const TRANSACTIONS: u64 = 128_000;
 const CHANGES_EACH: u64 = 125;

@@ -31,6 +31,7 @@ fn delta_messages() {
         .request::<Ask<GetDeadRows>>()
         .request::<Ask<Stats>>()
         .request::<Ask<GetChanges>>()
+        .request::<Ask<GetFewChanges>>()
         .request::<Ask<pack::Pack>>()
         .request::<AwaitIndexes>()
         .request::<AwaitLoad>()

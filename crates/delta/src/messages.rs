@@ -269,6 +269,11 @@ pub(crate) struct GetChanges {
     pub max_rows: u32,
 }
 
+/// Changes that are expected to be few. They are not answered, and must be asked for in the usual way, if they prove large.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetFewChanges(pub GetChanges);
+
+question!(GetFewChanges, "delta.few_changes", Query, Option<TabletChanges>);
 question!(GetChanges, "delta.changes", Bulk, Option<TabletChanges>);
 question!(HasApplied, "delta.reached", Quick, ());
 question!(Describe, "delta.describe", Quick, TabletView);

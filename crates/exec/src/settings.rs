@@ -19,7 +19,7 @@ use crate::statement::StatementValues;
 
 silt_core::settings! {
     pub struct EngineSettings {
-        /// Memory for the sorts, joins and aggregates of all queries together, of which one query may take half. A node
+        /// Memory for the sorts, joins and aggregates of all queries together, of which one query may take three quarters. A node
         /// derives it from `--memory`.
         pub memory_bytes: usize = 4 << 30,
         /// Local disk for queries that spill because they have run out of memory.
@@ -34,7 +34,7 @@ silt_core::settings! {
         pub max_rollup_lag: Duration = Duration::from_secs(30),
         /// Silt makes rollups of its own while all rollups together take less than this share of `rollup_bytes`, or twice that with four query nodes or more. Zero turns that off.
         pub auto_rollup_ratio: f64 = 0.5,
-        /// How often a query node considers making or dropping such a rollup. A query must have recurred for six times as long.
+        /// How often a query node considers making or dropping such a rollup. A query must have recurred for six times as long, unless it is swamping the node.
         pub auto_rollup_interval: Duration = Duration::from_secs(5),
         /// Such a rollup must save this share of the CPU that its upkeep takes. A lower one spends CPU to shorten queries.
         pub min_rollup_gain_ratio: f64 = 1.0,

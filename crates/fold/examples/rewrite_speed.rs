@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 /// As in the server.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const FOLDS: u32 = 6;
 const CHUNKS_PER_FOLD: u32 = 10;

@@ -29,12 +29,31 @@ pub fn has_been_full() -> bool {
     HAS_BEEN_FULL.load(Ordering::Relaxed)
 }
 
-/// Whether writes that can wait, such as those of copies, should do so until the disk has taken the earlier ones.
+/// Whether writes that can wait, such as those of the disk cache, should do so until the disk has taken the earlier ones.
 pub fn is_behind() -> bool {
     #[cfg(target_os = "linux")]
     return crate::write_back::is_behind();
     #[cfg(not(target_os = "linux"))]
     false
+}
+
+/// As [`DiskFile::write_back_later`], for a file that will last, so that a delay would save nothing.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "other systems are left to themselves"))]
+pub fn write_back_soon(file: &fs::File, bytes: Range<u64>) {
+    #[cfg(target_os = "linux")]
+    crate::write_back::schedule(file, bytes, std::time::Duration::ZERO);
+}
+
+/// As [`DiskFile::spill_at`], for a large file of which little will ever be read. It leaves nothing in the page cache, and
+/// blocks for as long as it takes to spare a log on the same disk.
+pub fn write_through(file: &fs::File, offset: u64, bytes: &[u8]) -> Result<()> {
+    check_headroom(file, bytes.len() as u64)?;
+    file.write_all_at(bytes, offset)?;
+    #[cfg(target_os = "linux")]
+    if bytes.len() as u64 >= WRITE_BACK_BYTES {
+        crate::write_back::send_and_uncache(file, offset..offset + bytes.len() as u64);
+    }
+    Ok(())
 }
 
 pub fn is_lack_of_room(error: &Error) -> bool {
@@ -223,7 +242,7 @@ impl DiskFile for fs::File {
     #[cfg(target_os = "linux")]
     fn write_back_later(&self, bytes: Range<u64>) {
         if bytes.end - bytes.start >= WRITE_BACK_BYTES {
-            crate::write_back::schedule(self, bytes);
+            crate::write_back::schedule(self, bytes, crate::write_back::DELAY);
         }
     }
 }
@@ -231,6 +250,19 @@ impl DiskFile for fs::File {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_is_written_through_reads_back() {
+        let path = std::env::temp_dir().join(format!("silt-write-through-{}", std::process::id()));
+        let bytes = Vec::from_iter((0..=250).cycle().take(5 << 20));
+        let file = fs::File::create(&path).unwrap();
+        for piece in [0..7, 7..bytes.len() - 9, bytes.len() - 9..bytes.len()] {
+            write_through(&file, piece.start as u64, &bytes[piece]).unwrap();
+        }
+        let read = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        assert!(read == bytes);
+    }
 
     #[test]
     fn every_folder_above_a_new_one_is_synced() {

@@ -1,10 +1,8 @@
 //! Admitting other nodes over TLS.
 //!
-//! Anyone can reach the port, so the connections that have proved nothing yet are few. The address that has the most
-//! gives up its oldest for a new one, so a flood from elsewhere does not cut a node's handshake short.
+//! Anyone can reach the port, so the connections that have proved nothing yet are few, and [give way](crate::strangers) to new ones.
 //! The authority may have signed other certificates too, so a caller's must also have the name that marks a node's.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -24,6 +22,7 @@ use tokio_rustls::rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use tokio_rustls::rustls::{RootCertStore, ServerConfig, crypto};
 use tokio_rustls::server::TlsStream;
 
+use crate::strangers::first_to_close;
 use crate::tls::{Certificates, NODE_NAME};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -87,10 +86,7 @@ impl Handshakes {
     }
 
     fn make_room(&mut self) {
-        let mut counts = BTreeMap::<IpAddr, usize>::new();
-        self.unfinished.iter().for_each(|(caller, _)| *counts.entry(*caller).or_default() += 1);
-        let most = counts.values().max();
-        if let Some(oldest) = self.unfinished.iter().position(|(caller, _)| counts.get(caller) == most) {
+        if let Some(oldest) = first_to_close(self.unfinished.iter().map(|(caller, _)| *caller).zip(0..)) {
             self.unfinished.remove(oldest).1.abort();
         }
     }

@@ -20,6 +20,7 @@ pub mod rpc;
 pub mod sealing;
 pub mod simulated;
 pub mod stall;
+pub mod strangers;
 pub mod tls;
 pub mod watch;
 #[cfg(target_os = "linux")]

@@ -1,8 +1,10 @@
 //! Sends writes that are never synced to the disk, late and slowly.
 //!
 //! Left alone, Linux gathers gigabytes of them and sends them at once, and a log on the same disk waits behind them all.
-//! But to send each at once would saturate the disk with spills and copies that are about to be deleted. So one thread
+//! But to send each at once would saturate the disk with spills that are about to be deleted. So one thread
 //! sends what has lasted for a while, a piece at a time, and rests the longer the slower the disk is. See journal/write-stalls.md.
+//!
+//! Linux also sends all that waits whenever it runs out of free pages. So only what may soon be deleted is delayed.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is the real disk")]
 
 use std::fs::{self, File};
@@ -15,15 +17,20 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use nix::libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WRITE, sync_file_range};
+use nix::libc::{
+    POSIX_FADV_DONTNEED, SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WRITE, posix_fadvise, sync_file_range,
+};
+use parking_lot::Mutex;
 
 /// How long a write waits, unless more than so many bytes do. By default Linux itself begins after 30 s.
-const DELAY: Duration = Duration::from_secs(20);
+pub(crate) const DELAY: Duration = Duration::from_secs(20);
 const MAX_DELAYED_BYTES: u64 = 256 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PIECE_BYTES: u64 = 2 << 20;
 /// The thread rests this many times as long as the disk took.
 const REST_PER_WRITE: f64 = 25.0;
+/// One stall of the disk must not stop a writer for minutes.
+const MAX_WRITERS_REST: Duration = Duration::from_secs(2);
 /// With this much waiting, writes that are optional pause, and the rests begin to shorten.
 const BEHIND_BYTES: u64 = 384 << 20;
 /// With this much there are no rests. So it keeps up with any rate that the disk can.
@@ -45,13 +52,26 @@ static QUEUE: LazyLock<SyncSender<UnsyncedWrite>> = LazyLock::new(|| {
 });
 
 /// Only the file's name is kept, so that its room is freed as soon as it is removed.
-pub(crate) fn schedule(file: &File, bytes: Range<u64>) {
+pub(crate) fn schedule(file: &File, bytes: Range<u64>, delay: Duration) {
     if let Ok(path) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())) {
         let len = bytes.end - bytes.start;
         QUEUED_BYTES.fetch_add(len, Relaxed);
-        if QUEUE.try_send(UnsyncedWrite { path, bytes, due: Instant::now() + DELAY }).is_err() {
+        if QUEUE.try_send(UnsyncedWrite { path, bytes, due: Instant::now() + delay }).is_err() {
             QUEUED_BYTES.fetch_sub(len, Relaxed);
         }
+    }
+}
+
+/// Callers take turns, so together they have as much of the disk as the thread has.
+pub(crate) fn send_and_uncache(file: &File, bytes: Range<u64>) {
+    static TURN: Mutex<()> = Mutex::new(());
+    for start in bytes.clone().step_by(PIECE_BYTES as usize) {
+        let _turn = TURN.lock();
+        let len = PIECE_BYTES.min(bytes.end - start);
+        let took = send_piece(file, start, len);
+        // SAFETY: it takes no pointer, and the descriptor is open. It is only advice.
+        unsafe { posix_fadvise(file.as_raw_fd(), 0, (start + len) as i64, POSIX_FADV_DONTNEED) };
+        sleep(rest_after(took, 0).min(MAX_WRITERS_REST));
     }
 }
 
@@ -75,13 +95,16 @@ fn send_when_due(UnsyncedWrite { path, bytes, due }: UnsyncedWrite) {
 
 /// Returns how long the disk took, or `None` if the file is gone.
 fn send(path: &Path, offset: u64, len: u64) -> Option<Duration> {
-    let file = File::open(path).ok()?;
+    Some(send_piece(&File::open(path).ok()?, offset, len))
+}
+
+fn send_piece(file: &File, offset: u64, len: u64) -> Duration {
     let began = Instant::now();
     let flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
     // SAFETY: it takes no pointer, and the descriptor is open. If it fails, the kernel writes in its own time.
     unsafe { sync_file_range(file.as_raw_fd(), offset as i64, len as i64, flags) };
     metrics::counter!("silt_disk_written_back_bytes_total").increment(len);
-    Some(began.elapsed())
+    began.elapsed()
 }
 
 fn rest_after(took: Duration, queued_bytes: u64) -> Duration {

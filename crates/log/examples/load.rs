@@ -21,7 +21,7 @@ use silt_log::{CommitDelay, CommitRequest, Ddl, Feed, LogClient, LogSettings, Ma
 use tokio::time::{Instant, sleep, sleep_until};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const ROW_BYTES: usize = 180;
 const TABLES: u32 = 2000;

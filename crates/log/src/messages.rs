@@ -146,6 +146,22 @@ impl FeedEntries {
         }
     }
 
+    /// The same entries in order, in pieces that end once they have this many bytes.
+    pub fn into_pieces(self, piece_bytes: u64) -> Vec<Self> {
+        let Self::Whole(entries) = self else { return vec![self] };
+        let (mut pieces, mut piece, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        for entry in entries {
+            if size_bytes >= piece_bytes {
+                pieces.push(Self::Whole(std::mem::take(&mut piece)));
+                size_bytes = 0;
+            }
+            size_bytes += entry.proposal.size_bytes();
+            piece.push(entry);
+        }
+        pieces.push(Self::Whole(piece));
+        pieces
+    }
+
     pub fn unpack(&self) -> Result<Vec<Record>> {
         match self {
             Self::Whole(entries) => entries.iter().map(Decided::record).collect(),

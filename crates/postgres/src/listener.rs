@@ -1,12 +1,14 @@
 //! Accepting connections, and draining them.
 
 use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use silt_activity::{ClusterSessions, QueryHistory};
 use silt_core::NodeName;
+use silt_host::strangers::first_to_close;
 use silt_query::Engine;
 use silt_statements::SqlWriter;
 use silt_txn::TransactionManager;
@@ -21,24 +23,39 @@ use crate::wire::{NewConnection, RelayedClient, SessionBudgets};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// How many of the oldest strangers are compared, so that a flood does not slow the accepting of connections.
+const COMPARED_STRANGERS: usize = 512;
+
 /// The connections that have not logged in yet, oldest first. They give way to newer ones, or anyone could keep all clients out.
 #[derive(Default)]
-struct Strangers(VecDeque<oneshot::Sender<()>>);
+struct Strangers {
+    oldest: Vec<(IpAddr, oneshot::Sender<()>)>,
+    rest: VecDeque<(IpAddr, oneshot::Sender<()>)>,
+}
 
 impl Strangers {
     /// The connection must close when it hears from this, and drops it once it has logged in.
-    fn add(&mut self) -> oneshot::Receiver<()> {
-        if self.0.len() == self.0.capacity() {
-            self.0.retain(|stranger| !stranger.is_closed());
+    fn add(&mut self, caller: SocketAddr) -> oneshot::Receiver<()> {
+        if self.rest.len() == self.rest.capacity() {
+            self.rest.retain(|(_, close)| !close.is_closed());
         }
         let (close, closed) = oneshot::channel();
-        self.0.push_back(close);
+        self.rest.push_back((caller.ip(), close));
         closed
     }
 
     /// Says whether there was one.
-    fn close_oldest(&mut self) -> bool {
-        std::iter::from_fn(|| self.0.pop_front()).any(|stranger| stranger.send(()).is_ok())
+    fn close_one(&mut self) -> bool {
+        loop {
+            self.oldest.retain(|(_, close)| !close.is_closed());
+            let later = std::iter::from_fn(|| self.rest.pop_front()).filter(|(_, close)| !close.is_closed());
+            self.oldest.extend(later.take(COMPARED_STRANGERS - self.oldest.len()));
+            let callers = self.oldest.iter().map(|(caller, _)| *caller);
+            let Some(chosen) = first_to_close(callers.zip(0..)) else { return false };
+            if self.oldest.remove(chosen).1.send(()).is_ok() {
+                return true;
+            }
+        }
     }
 }
 
@@ -88,19 +105,20 @@ pub fn serve(
                 never = &mut sweeping => never,
                 Some(_) = sessions.join_next() => {}
                 Some(client) = relayed.recv() => {
-                    sessions.spawn(session::run(NewConnection::Relayed(client), Arc::clone(&server), strangers.add()));
+                    let closed = strangers.add(client.address);
+                    sessions.spawn(session::run(NewConnection::Relayed(client), Arc::clone(&server), closed));
                 }
                 accepted = listener.accept(), if has_room => match accepted {
-                    Ok((socket, _)) => {
+                    Ok((socket, caller)) => {
                         if sessions.len() + 1 >= 2 * server.settings.max_connections {
-                            strangers.close_oldest();
+                            strangers.close_one();
                         }
-                        sessions.spawn(session::run(NewConnection::Direct(socket), Arc::clone(&server), strangers.add()));
+                        sessions.spawn(session::run(NewConnection::Direct(socket), Arc::clone(&server), strangers.add(caller)));
                     }
                     Err(error) => {
                         // Usually the process is out of file descriptors, which trying again at once will not cure.
                         tracing::warn!(%error, "could not accept a connection");
-                        if strangers.close_oldest() {
+                        if strangers.close_one() {
                             tokio::time::timeout(ACCEPT_PAUSE, sessions.join_next()).await.ok();
                         } else {
                             tokio::time::sleep(ACCEPT_PAUSE).await;

@@ -8,9 +8,9 @@ silt_core::settings! {
         pub max_connections: usize = 10_000,
         /// How long a new connection has to finish its TLS handshake and to log in.
         pub login_timeout: Duration = Duration::from_secs(30),
-        // Off by default. It gains a bound on every statement that no session can raise; that gain was not measured. No
-        // reason for the default is recorded, but any limit also ends a sound statement that is longer. Turn it on to
-        // bound the statements of all roles at once (docs/security.md). No journal entry covers it.
+        // Off by default, because any limit also ends a sound statement that is longer, such as a load. It gains a bound on
+        // every statement that no session can raise, and no speed. Turn it on where roles are not trusted
+        // (docs/security.md). See journal/security.md, under "Switches that are off".
         /// No statement runs for longer than this, whatever its session's `statement_timeout`. Zero means no limit.
         pub max_statement_timeout: Duration = Duration::ZERO,
         /// The size of the longest statement or set of parameters. `COPY` data is streamed, and has no such limit.

@@ -89,6 +89,20 @@ impl RollupContext {
         self.spawn(&self.threads.running, work)
     }
 
+    /// The same on threads that give way to scans.
+    pub(crate) fn spawn_background<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        self.spawn(&self.threads.background, work)
+    }
+
+    /// Starts a load on the threads of small queries, whichever thread asks for it first.
+    pub(crate) fn start_small<T: Clone + Send + Sync + 'static>(&self, load: &Flight<T>) {
+        let _entered = self.threads.planning.enter();
+        load.start();
+    }
+
     fn spawn<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         threads: &Handle,

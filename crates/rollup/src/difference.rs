@@ -34,6 +34,8 @@ const BATCH_ROWS: usize = 4096;
 const TASK_ROWS: u64 = 1 << 21;
 /// A task with fewer changes than this does not queue behind builds.
 const FEW_CHANGES: u64 = 1 << 18;
+/// Nobody has asked for one of Silt's own rollups, so its build has only this fraction of the threads that a view's has.
+const AUTOMATIC_BUILD_DIVISOR: usize = 6;
 const TASK_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Rows are routed this many times, each without the owners that have been lost.
 const MAX_ATTEMPTS: usize = 6;
@@ -90,6 +92,10 @@ impl PlainDifference {
         self.rows() <= table.live_rows().max(BATCH_ROWS as u64)
     }
 
+    fn is_build(&self) -> bool {
+        self.before.at == self.after.at
+    }
+
     /// At most how many rows differ.
     fn rows(&self) -> u64 {
         let changed = |pair: [Option<PartSlice>; 2]| match pair.map(|slice| slice.map(|slice| slice.part)) {
@@ -107,6 +113,8 @@ impl PlainDifference {
         rollup: RollupKey,
         recipe: &CellRecipe,
     ) -> Result<()> {
+        let divisor = if self.is_build() && rollup.is_automatic() { AUTOMATIC_BUILD_DIVISOR } else { 1 };
+        let at_once = context.sums_at_once.div_ceil(divisor);
         let mut left = vec![self];
         let mut attempts = 0;
         while !left.is_empty() {
@@ -117,9 +125,7 @@ impl PlainDifference {
             let mut outcomes = stream::SelectAll::new();
             for (owner, tasks) in router.members().iter().zip(by_owner) {
                 let run = |task: Self| async move { (task.sum_on(owner, context, rollup, recipe).await, task) }.boxed();
-                outcomes.push(
-                    stream::iter(tasks.into_iter().map(run).collect_vec()).buffer_unordered(context.sums_at_once),
-                );
+                outcomes.push(stream::iter(tasks.into_iter().map(run).collect_vec()).buffer_unordered(at_once));
             }
             while let Some((outcome, task)) = outcomes.next().await {
                 match outcome {
@@ -159,15 +165,27 @@ impl PlainDifference {
         recipe: &CellRecipe,
     ) -> Result<Vec<CellRun>> {
         if context.fleet.is_me(owner) {
-            return context.spawn_large(self.clone().sum(context.clone(), recipe.clone())).await;
+            return self.clone().sum_here(context, recipe.clone(), |run| run).await;
         }
         let request = SumDifference { rollup, difference: self.clone() };
         let runs = context.fleet.call(owner, &request, CallPatience::UntilLost, TASK_TIMEOUT).await?;
         runs.iter().map(|run| recipe.decode(run)).collect()
     }
 
-    /// Sums it on this node.
-    pub async fn sum(self, context: Arc<RollupContext>, recipe: CellRecipe) -> Result<Vec<CellRun>> {
+    /// Sums it on this node, and gives each run to `finish`. Readers wait for a bridge, but they scan during a build, which therefore gives way.
+    pub async fn sum_here<T: Send + 'static>(
+        self,
+        context: &Arc<RollupContext>,
+        recipe: CellRecipe,
+        finish: fn(CellRun) -> T,
+    ) -> Result<Vec<T>> {
+        let is_build = self.is_build();
+        let summing = self.sum(context.clone(), recipe).boxed();
+        let summing = async move { Ok(summing.await?.into_iter().map(finish).collect()) };
+        if is_build { context.spawn_background(summing).await } else { context.spawn_large(summing).await }
+    }
+
+    async fn sum(self, context: Arc<RollupContext>, recipe: CellRecipe) -> Result<Vec<CellRun>> {
         let scan = |spec| {
             let spec = ScanSpec { columns: recipe.definition.columns.clone(), ..spec };
             ScanExec::new(context.reader.clone(), Arc::new(spec), None)

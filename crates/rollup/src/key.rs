@@ -18,6 +18,11 @@ impl RollupKey {
         Self { view, meaning: xxh3_128(&meaning.expect("writing to memory cannot fail")) }
     }
 
+    /// Whether it is one of Silt's own, whose ids [count down](silt_core::catalog::AutoRollups::as_view) from the highest.
+    pub fn is_automatic(self) -> bool {
+        self.view > u64::MAX / 2
+    }
+
     /// What its homes are chosen by.
     pub fn hash(self) -> u64 {
         self.meaning as u64

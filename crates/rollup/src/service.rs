@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use silt_cells::CellRun;
 use silt_core::{Error, Result};
 use silt_host::rpc::Routes;
 use silt_host::watch;
@@ -83,8 +82,7 @@ impl RollupService {
     async fn sum(self: Arc<Self>, SumDifference { rollup, difference }: SumDifference) -> Result<Vec<Bytes>> {
         let mut running = self.running.subscribe();
         timeout(DECLARATION_TIMEOUT, running.wait_for(|running| running.contains_key(&rollup))).await.ok();
-        let summing = difference.sum(self.context.clone(), self.find(rollup)?.recipe.clone());
-        self.context.spawn_large(async { Ok(summing.await?.iter().map(CellRun::to_bytes).collect()) }).await
+        difference.sum_here(&self.context, self.find(rollup)?.recipe.clone(), |run| run.to_bytes()).await
     }
 
     async fn slice(self: Arc<Self>, ReadSlice { rollup, table, request }: ReadSlice) -> Result<SliceReply> {

@@ -60,6 +60,8 @@ struct VersionList {
     is_merging: bool,
     /// The LSNs past the head that readers are waiting for.
     cuts: BTreeMap<Lsn, Arc<Cut>>,
+    /// How long cuts have lately taken to be reached.
+    usual_wait: Duration,
     /// Nothing moves the head any more.
     has_stopped: bool,
     counts: ChangeCounts,
@@ -68,6 +70,7 @@ struct VersionList {
 /// A snapshot that readers are waiting for.
 struct Cut {
     table: TableAt,
+    made: Instant,
     reached: SetOnce<Result<()>>,
 }
 
@@ -128,7 +131,11 @@ impl VersionList {
             if *first.key() > at && Arc::strong_count(first.get()) > 1 {
                 return Some((at, first.get().clone()));
             }
-            first.remove().reached.set(Ok(())).ok();
+            let cut = first.remove();
+            if cut.table.last_write <= at {
+                self.usual_wait = (3 * self.usual_wait + cut.made.elapsed()) / 4;
+            }
+            cut.reached.set(Ok(())).ok();
         }
     }
 
@@ -160,6 +167,7 @@ impl RollupVersions {
             unmerged: Vec::new(),
             is_merging: false,
             cuts: BTreeMap::new(),
+            usual_wait: Duration::ZERO,
             has_stopped: false,
             counts: ChangeCounts::default(),
         });
@@ -181,6 +189,12 @@ impl RollupVersions {
 
     pub fn newest(&self) -> Arc<RollupCells> {
         self.state.lock().head().cells.clone()
+    }
+
+    /// About how long a reader that is ahead of the head will wait. A stall is taken to last as long again.
+    pub fn expected_wait(&self) -> Duration {
+        let state = self.state.lock();
+        state.usual_wait.max(state.cuts.values().next().map_or(Duration::ZERO, |first| first.made.elapsed()))
     }
 
     /// Forgets the old versions, and returns how many changes the head has gained since the last call.
@@ -228,7 +242,7 @@ impl RollupVersions {
                 return VersionRoute::Stopped;
             }
             let is_new = !state.cuts.contains_key(&table.last_write);
-            let new = || Arc::new(Cut { table: table.clone(), reached: SetOnce::new() });
+            let new = || Arc::new(Cut { table: table.clone(), made: Instant::now(), reached: SetOnce::new() });
             return VersionRoute::Await {
                 cut: state.cuts.entry(table.last_write).or_insert_with(new).clone(),
                 head,

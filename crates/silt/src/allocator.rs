@@ -1,47 +1,36 @@
 //! The allocator, and how long it keeps what was freed.
 //!
 //! A node's memory comes and goes with every fold and every large query. Pages that went back to the kernel in between
-//! must be faulted in and zeroed again, which cost more than the fold itself, just when the cores were scarcest. So freed
-//! memory is kept for a while, unless the node is near its limit.
+//! must be faulted in and zeroed again, which on a virtual machine can stop a thread for tens of milliseconds. So a thread takes
+//! pages that others have freed before any new ones, and those go back only once they have lain unused, or the node is near its limit.
+//! See journal/the-allocator.md.
 
-use std::ffi::c_long;
-
-use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t};
+use std::ffi::{CStr, c_char};
+use std::ptr::null_mut;
 
 /// Unit tests have the allocator of `silt-fuzz` instead.
 #[cfg(not(test))]
 #[global_allocator]
-static ALLOCATOR: silt_host::memory::Metered<mimalloc::MiMalloc> = silt_host::memory::Metered(mimalloc::MiMalloc);
+static ALLOCATOR: silt_host::memory::Metered<tikv_jemallocator::Jemalloc> =
+    silt_host::memory::Metered(tikv_jemallocator::Jemalloc);
 
-/// `mi_option_purge_delay`, which the bindings do not name.
-const PURGE_DELAY: mi_option_t = 15;
-const USUAL_DELAY_MS: c_long = 1_000;
-/// Longer than the time between two folds of a busy tablet.
-const DELAY_MS: c_long = 30_000;
+/// Threads share freed pages only within an arena. The decay is longer than the time between two compactions of a busy tablet.
+const OPTIONS: &CStr = if cfg!(target_os = "linux") {
+    c"narenas:4,dirty_decay_ms:60000,oversize_threshold:0,tcache_max:65536,background_thread:true,max_background_threads:1,thp:always"
+} else {
+    c"narenas:4,dirty_decay_ms:60000,oversize_threshold:0,tcache_max:65536"
+};
 
-/// Call it before any thread is started. `MIMALLOC_PURGE_DELAY` overrides it.
-pub fn keep_freed_memory() {
-    // SAFETY: these only read and write a table of numbers, which no other thread is using yet.
-    unsafe {
-        if mi_option_get(PURGE_DELAY) == USUAL_DELAY_MS {
-            mi_option_set(PURGE_DELAY, DELAY_MS);
-        }
-    }
-}
+/// jemalloc reads this as it starts, and then the variable `_RJEM_MALLOC_CONF`.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+// SAFETY: a C string has at least one byte.
+static MALLOC_CONF: &c_char = unsafe { &*OPTIONS.as_ptr() };
 
-/// Returns free memory to the kernel, except for the pages that other threads are keeping for their next blocks.
+/// Returns free memory to the kernel, except for the blocks that other threads are keeping for their next allocations.
 pub fn purge() {
-    // SAFETY: any thread may call it at any time.
-    unsafe { mi_collect(true) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_option_still_has_that_number() {
-        // SAFETY: it only reads.
-        assert_eq!(unsafe { mi_option_get(PURGE_DELAY) }, USUAL_DELAY_MS);
+    // The number stands for all arenas.
+    for command in [c"thread.tcache.flush", c"arena.4096.purge"] {
+        // SAFETY: any thread may give these commands at any time, and they neither read nor write a value.
+        unsafe { tikv_jemalloc_sys::mallctl(command.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
     }
 }

@@ -97,7 +97,6 @@ impl Subcommands {
 }
 
 fn main() -> ExitCode {
-    allocator::keep_freed_memory();
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -12,6 +12,7 @@ use silt_core::{Error, Result, UnixMillis};
 use silt_log::Ddl;
 use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
+use silt_txn::workspace::Workspace;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -63,6 +64,10 @@ impl<'a> ChangeApplier<'a> {
 
     pub fn has_open(&self) -> bool {
         self.open.is_some()
+    }
+
+    pub fn open_changes(&self) -> u64 {
+        self.open_changes
     }
 
     pub fn is_committing(&self) -> bool {
@@ -125,13 +130,20 @@ impl<'a> ChangeApplier<'a> {
         Ok(transaction)
     }
 
-    /// Whether the changes so far leave a row with the key of this one.
-    pub async fn has_row(&mut self, place: usize, row: &SentRow) -> Result<bool> {
+    /// What is read through it has every change so far.
+    pub async fn settled_workspace(&mut self) -> Result<&mut Workspace> {
         let transaction = self.take_settled().await?;
         let workspace = self.open.insert(transaction).workspace();
         workspace.forget_view();
-        let table = &self.run.source.tables[place];
-        MirrorChanges::new(self.run, &table_in(workspace, table.target()).await?, &table.origin)?
+        Ok(workspace)
+    }
+
+    /// Whether the changes so far leave a row with the key of this one.
+    pub async fn has_row(&mut self, place: usize, row: &SentRow) -> Result<bool> {
+        let run = self.run.clone();
+        let workspace = self.settled_workspace().await?;
+        let table = &run.source.tables[place];
+        MirrorChanges::new(&run, &table_in(workspace, table.target()).await?, &table.origin)?
             .finds(workspace, row)
             .await
     }

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use futures::{FutureExt, TryStreamExt};
 use silt_core::catalog::{Catalog, MirrorState, OriginTable, Table};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result, Schema, Value};
+use silt_core::{Column, Error, Result, Schema, Value};
 use silt_log::Alteration;
 use silt_query::RowStream;
 use silt_txn::WriteMode;
@@ -63,8 +63,18 @@ pub(crate) fn unused_columns(catalog: &Catalog, mirror: &Table) -> Vec<String> {
     unused.map(|column| column.name.clone()).collect()
 }
 
+/// A column, as a [`search`] names it.
+pub(crate) fn field(column: &Column) -> Expr {
+    syntax::field("shared", column)
+}
+
 /// Queries the table as the transaction has it, with the rows of its hidden shards too.
-async fn search(workspace: &mut Workspace, mirror: &Arc<Table>, outputs: Vec<Expr>, filter: Expr) -> Result<RowStream> {
+pub(crate) async fn search(
+    workspace: &mut Workspace,
+    mirror: &Arc<Table>,
+    outputs: Vec<Expr>,
+    filter: Expr,
+) -> Result<RowStream> {
     let name = syntax::private_name("all shards");
     let query = syntax::select(outputs, vec![syntax::from(&name, "shared")], Some(filter));
     let bindings = workspace.begin_statement(&[], &Arc::default());
@@ -77,7 +87,7 @@ async fn search(workspace: &mut Workspace, mirror: &Arc<Table>, outputs: Vec<Exp
 
 /// Whether any row has a value in the column, as those of a shard that has been dropped may.
 pub(crate) async fn has_values(workspace: &mut Workspace, mirror: &Arc<Table>, column: &str) -> Result<bool> {
-    let field = syntax::field("shared", &mirror.schema.columns[syntax::column(mirror, column)?]);
+    let field = field(&mirror.schema.columns[syntax::column(mirror, column)?]);
     let rows = search(workspace, mirror, vec![field.clone()], Expr::IsNotNull(field.into())).await;
     // Another shard may have dropped it just now.
     rows.map_err(Error::retry)?.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await
@@ -85,7 +95,7 @@ pub(crate) async fn has_values(workspace: &mut Workspace, mirror: &Arc<Table>, c
 
 pub(crate) async fn keys_of_shard(workspace: &mut Workspace, mirror: &Arc<Table>, shard: &str) -> Result<RowStream> {
     let key = mirror.schema.key.iter().filter_map(|&id| mirror.schema.column(id));
-    let fields = Vec::from_iter(key.map(|column| syntax::field("shared", column)));
+    let fields = Vec::from_iter(key.map(field));
     let name = Expr::value(ast::Value::SingleQuotedString(shard.to_owned()));
     let filter = Expr::BinaryOp { left: fields[0].clone().into(), op: BinaryOperator::Eq, right: name.into() };
     search(workspace, mirror, fields, filter).boxed().await

@@ -75,7 +75,7 @@ pub fn bytes_of_rows(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| bytes_of_values(column)).sum()
 }
 
-pub(crate) fn bytes_of_values(values: &dyn Array) -> usize {
+pub fn bytes_of_values(values: &dyn Array) -> usize {
     let views_bytes = values.len() * size_of::<u128>();
     match values.data_type() {
         DataType::Utf8View => views_bytes + values.as_string_view().total_buffer_bytes_used(),

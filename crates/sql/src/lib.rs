@@ -15,5 +15,6 @@ pub mod scratch;
 pub mod stored_dates;
 pub mod types;
 pub mod walk;
+pub mod yielding;
 
 pub use self::types::{Parameter, PgType, TimeZone};

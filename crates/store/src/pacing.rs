@@ -53,6 +53,10 @@ impl Pacer {
         self.state.lock().sent_at = Some(Instant::now());
     }
 
+    pub fn was_throttled_lately(&self) -> bool {
+        is_within(self.state.lock().throttled_at, FORGET_AFTER)
+    }
+
     pub fn throttled(&self) {
         let mut state = self.state.lock();
         if !is_within(state.throttled_at, SHRINK_INTERVAL) {

@@ -202,6 +202,11 @@ impl Store {
         self.sender.pacer.wait_for_turn().await;
     }
 
+    /// Whether the store has lately told this process to slow down.
+    pub fn is_throttling(&self) -> bool {
+        self.sender.pacer.was_throttled_lately()
+    }
+
     /// What has gone wrong with this process's latest requests, if they are failing. It sends nothing.
     pub fn problem(&self) -> Option<StoreProblem> {
         self.sender.failures.problem()

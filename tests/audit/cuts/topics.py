@@ -1,5 +1,7 @@
 """A source follows a real Kafka, which every node can reach whatever else is cut. So a node that has been replaced goes on reading."""
 
+import time
+
 import history
 from kafka import Broker
 from source_kafka import UNAVAILABLE, change, create
@@ -28,6 +30,13 @@ class Topic:
         with client.operation("produce", n=n) as op:
             self.broker.send(TOPIC, *records, producer=self.producer)
         op.outcome = "unknown"  # It may reach Silt at any later time.
+
+    def repeat_old_changes(self):
+        """The mirror then looks as if its source had gone back: a hot key falls, and a deleted one returns."""
+        gone = next(id for id in range(HOT + 1, HOT + self.n) if id not in self.rows)
+        for _ in range(500):
+            self.broker.send(TOPIC, *(change(id, "c", self.n, n=1, note=f"of {id}") for id in (0, gone)), producer=self.producer)
+            time.sleep(0.01)
 
     def read(self, client):
         with client.operation("mirror read") as op:

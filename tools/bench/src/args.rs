@@ -58,6 +58,12 @@ pub struct Args {
     /// Dashboards a second; 0 also stops the bursts
     #[arg(long, value_name = "RATE", help_heading = ALTER)]
     pub dashboards: Option<f64>,
+    /// In the workload visits, queries a second
+    #[arg(long, value_name = "RATE", help_heading = ALTER, requires = "workload")]
+    pub queries: Option<f64>,
+    /// In the workload visits, ask only these kinds of query, such as top-urls,funnel
+    #[arg(long, value_name = "KIND,…", help_heading = ALTER, value_delimiter = ',', requires = "workload")]
+    pub kinds: Vec<String>,
     /// Saturate the cluster instead: each driver keeps this many dashboards going
     #[arg(long, value_name = "N", help_heading = ALTER, conflicts_with_all = ["dashboards", "run", "search", "feed"])]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=50))]
@@ -152,7 +158,8 @@ const REMOTE: &str = "Many machines";
 pub enum WorkloadName {
     /// Orders with integer keys, and dashboards
     Lanternfall,
-    /// Web visits with UUID keys and long texts. Of the departures from a size, it takes only --measure and --session-setting
+    /// Web visits with UUID keys and long texts. Of the departures from a size, it takes only --orders, --rate, --queries, --kinds,
+    /// --warm-up, --measure and --session-setting
     Visits,
 }
 

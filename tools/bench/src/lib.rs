@@ -65,7 +65,7 @@ async fn carry_out(args: &Args, plan: Plan, cores: &Cores) -> anyhow::Result<()>
         let report = visits::run(args, plan.shape.seed, cores).await?;
         println!("{report}");
         save(args, &report)?;
-        ensure!(report.valid, "an answer was wrong, with seed {}", report.model.seed);
+        ensure!(report.valid, "a query failed or an answer was wrong, with seed {}", report.model.seed);
         return Ok(());
     }
     if args.load_only {

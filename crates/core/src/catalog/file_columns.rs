@@ -23,6 +23,10 @@ use crate::{ColumnId, ColumnType, Schema, Value};
 const GROUP_COLUMNS: usize = 32;
 /// This has room for some hundreds of numbers, or for thirty of the longest texts.
 const BUDGET_BYTES: u64 = 4096;
+/// Skipping a small file saves little, so bounds other than its keys' must fit in this fraction of its size.
+const FILE_BYTES_PER_BUDGET_BYTE: u64 = 64;
+/// This has room for some forty numbers.
+const MIN_BUDGET_BYTES: u64 = 512;
 
 /// Bounds on one column of a part, dead rows included.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,17 +53,18 @@ struct ColumnGroup {
 
 impl FileColumns {
     /// Keeps the bounds that fit. Those of the sort key come first, then those of the primary key, and texts come last.
-    pub fn within_budget(mut columns: Vec<ColumnStats>, schema: &Schema) -> Self {
+    pub fn within_budget(mut columns: Vec<ColumnStats>, schema: &Schema, file_bytes: u64) -> Self {
         let newest = columns.iter().map(|stats| stats.id).max();
+        let place = |stats: &ColumnStats| schema.order_by.iter().chain(&schema.key).position(|id| *id == stats.id);
         columns.sort_by_cached_key(|stats| {
-            let place = schema.order_by.iter().chain(&schema.key).position(|id| *id == stats.id);
             let is_text = matches!(stats.min, Value::Bytes(_)) || matches!(stats.max, Value::Bytes(_));
-            (Some(stats.id) != newest, place.unwrap_or(usize::MAX), is_text)
+            (Some(stats.id) != newest, place(stats).unwrap_or(usize::MAX), is_text)
         });
+        let budget_bytes = (file_bytes / FILE_BYTES_PER_BUDGET_BYTE).clamp(MIN_BUDGET_BYTES, BUDGET_BYTES);
         let mut bytes = 0;
         columns.retain(|stats| {
             bytes += encoded_bytes(stats);
-            bytes <= BUDGET_BYTES || Some(stats.id) == newest
+            bytes <= place(stats).map_or(budget_bytes, |_| BUDGET_BYTES) || Some(stats.id) == newest
         });
         columns.sort_by_key(|stats| stats.id);
         columns.into()
@@ -175,7 +180,7 @@ mod tests {
         let names = Vec::from_iter((1..=1500).map(|id| format!("c{id}")));
         let mut schema = Schema::new(&Vec::from_iter(names.iter().map(|name| (&**name, ColumnType::BigInt))), 1);
         (schema.order_by, schema.key) = (vec![ColumnId(1203)], vec![ColumnId(1407)]);
-        let columns = FileColumns::within_budget((1..=1500).map(column).collect(), &schema);
+        let columns = FileColumns::within_budget((1..=1500).map(column).collect(), &schema, u64::MAX);
         assert!(encoded_bytes(&columns) <= BUDGET_BYTES + 2);
         for id in [1, 1203, 1407] {
             assert_eq!(columns.get(ColumnId(id)), Some(&column(id)));
@@ -185,7 +190,17 @@ mod tests {
         assert!(columns.predates(ColumnId(1501)));
 
         let narrow = Vec::from_iter((1..=100).map(column));
-        assert_eq!(FileColumns::within_budget(narrow.clone(), &schema).to_vec(), narrow);
+        assert_eq!(FileColumns::within_budget(narrow.clone(), &schema, u64::MAX).to_vec(), narrow);
+    }
+
+    #[test]
+    fn a_small_file_keeps_few_bounds_beside_those_of_its_keys() {
+        let names = Vec::from_iter((1..=200).map(|id| format!("c{id}")));
+        let mut schema = Schema::new(&Vec::from_iter(names.iter().map(|name| (&**name, ColumnType::BigInt))), 1);
+        let kept = |schema: &Schema| FileColumns::within_budget((1..=200).map(column).collect(), schema, 20_000);
+        assert!(encoded_bytes(&kept(&schema)) <= MIN_BUDGET_BYTES + 2);
+        schema.order_by = (1..=100).map(ColumnId).collect();
+        assert!(schema.order_by.iter().all(|&id| kept(&schema).get(id).is_some()));
     }
 
     #[test]

@@ -50,9 +50,9 @@ pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
 pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::source::{
-    DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginPartition, OriginTable,
-    OriginTopic, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
-    TopicBackfill,
+    CascadeColumn, DatabaseSource, DatabaseSources, KeyAction, KeyComparison, MirrorState, MirroredTable,
+    OriginCascade, OriginColumn, OriginPartition, OriginTable, OriginTopic, SkippedRecords, SourceEdit, SourceKind,
+    SourceOptions, SourceServer, SourceSlot, SourceState, TopicBackfill,
 };
 pub use self::tablet::{FoldScope, Job, JobOutput, Split, Tablet};
 use crate::access::Access;

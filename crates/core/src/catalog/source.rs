@@ -66,6 +66,10 @@ pub struct SourceOptions {
     pub allows_unlimited_wal: bool,
     /// Whether records with no schema have their decimals in base 64, and not in digits, if the user has said.
     pub has_binary_decimals: Option<bool>,
+    // Off by default, because values then change in silence. It gains no speed. Turn it on for a connector whose settings cannot be
+    // changed, and whose conversions do no harm to the queries: journal/what-debezium-changes.md lists them.
+    /// Whether it takes values that Debezium may have changed, or that their columns round.
+    pub allows_inexact_values: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,6 +120,43 @@ pub struct OriginTable {
     pub publication_version: String,
     /// Its name is empty unless the source is Kafka.
     pub topic: OriginTopic,
+    /// In MySQL, the foreign keys that can change its rows: its own, its parents', and so on.
+    pub cascades: Vec<OriginCascade>,
+}
+
+/// A foreign key by which a change to a parent's row changes its children. The names are of a schema and a table.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OriginCascade {
+    pub child: [String; 2],
+    pub parent: [String; 2],
+    pub columns: Vec<CascadeColumn>,
+    pub on_delete: KeyAction,
+    pub on_update: KeyAction,
+}
+
+/// One column of a foreign key, by its index in each table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CascadeColumn {
+    pub in_child: usize,
+    pub in_parent: usize,
+    pub comparison: KeyComparison,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KeyAction {
+    Refuse,
+    Cascade,
+    SetNull,
+}
+
+/// How MySQL tells whether a child's value is its parent's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KeyComparison {
+    /// As Silt does.
+    Exact,
+    /// By one of its usual collations.
+    Collated,
+    Unknown,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -74,6 +74,42 @@ pub fn mul((left, left_scale): Small, (right, right_scale): Small) -> Option<Sma
 
 #[inline(always)]
 pub fn div(dividend: Small, divisor: Small) -> Option<Small> {
+    div_in_one_step(dividend, divisor).or_else(|| div_in_steps(dividend, divisor))
+}
+
+/// The quotient of two coefficients of 64 bits, unless it has very many places. No branch depends on its sign or its rounding, since
+/// the processor would guess those wrong in every other row.
+#[inline(always)]
+fn div_in_one_step((dividend, dividend_scale): Small, (divisor, divisor_scale): Small) -> Option<Small> {
+    let (dividend, divisor) = (i64::try_from(dividend).ok()?, i64::try_from(divisor).ok()?);
+    let groups = [first_group_of_word(dividend, dividend_scale)?, first_group_of_word(divisor, divisor_scale)?];
+    let scale = quotient_scale(groups, dividend_scale.max(divisor_scale));
+    let power = *POWERS_OF_TEN.get(usize::from((scale + divisor_scale).checked_sub(dividend_scale)?))? as u128;
+    let (size, divisor_size) = (dividend.unsigned_abs(), u128::from(divisor.unsigned_abs()));
+    // The product must leave two bits free.
+    if size.leading_zeros() + power.leading_zeros() < u64::BITS + 2 {
+        return None;
+    }
+    let quotient = ((u128::from(size) * power + divisor_size / 2) / divisor_size) as i128;
+    let sign = i128::from((dividend ^ divisor) >> 63);
+    Some(((quotient ^ sign) - sign, scale))
+}
+
+/// As [`first_group`], for a coefficient of 64 bits that is not zero.
+#[inline(always)]
+fn first_group_of_word(coefficient: i64, scale: u16) -> Option<(i32, u64)> {
+    // With whole groups after the point, the groups are those of an integer.
+    let mut size = coefficient.unsigned_abs().checked_mul([1, 1000, 100, 10][usize::from(scale % 4)])?;
+    let mut weight = -i32::from(scale.div_ceil(4));
+    while size >= 10_000 {
+        size /= 10_000;
+        weight += 1;
+    }
+    (size != 0).then_some((weight, size))
+}
+
+#[inline(never)]
+fn div_in_steps(dividend: Small, divisor: Small) -> Option<Small> {
     let scale = quotient_scale([first_group(dividend), first_group(divisor)], dividend.1.max(divisor.1));
     divide(dividend, divisor, scale, Rounding::Nearest)
 }
@@ -178,4 +214,25 @@ fn divide_small(dividend: i128, places: i32, divisor: i128, rounding: Rounding) 
     }
     let step = rest != 0 && rounding.goes_outwards(is_negative, rest >= divisor - rest);
     quotient.checked_add(step.into()).map(|quotient| if is_negative { -quotient } else { quotient })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quotient_in_one_step_is_that_of_long_division() {
+        let sizes =
+            POWERS_OF_TEN[..19].iter().flat_map(|power| [power - 1, *power, power + 1, 2 * power, 7 * power + 3]);
+        let coefficients = sizes.chain([1 << 21, (1 << 63) - 1, 1 << 63]).flat_map(|size| [size, -size]);
+        let numbers = Vec::from_iter(coefficients.flat_map(|it| [0, 1, 2, 3, 4, 17, 1200].map(|scale| (it, scale))));
+        let mut quick = 0;
+        for (&dividend, &divisor) in numbers.iter().flat_map(|a| numbers.iter().map(move |b| (a, b))) {
+            if let Some(quotient) = div_in_one_step(dividend, divisor) {
+                assert_eq!(Some(quotient), div_in_steps(dividend, divisor), "{dividend:?} / {divisor:?}");
+                quick += 1;
+            }
+        }
+        assert!(quick > numbers.len().pow(2) / 2);
+    }
 }

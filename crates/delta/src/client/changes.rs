@@ -9,12 +9,14 @@ use silt_core::catalog::{Catalog, Tablet};
 use silt_core::{ColumnId, ColumnType, Lsn, Result, TabletId};
 
 use super::DeltaClient;
-use crate::messages::{GetChanges, TabletChanges};
+use crate::messages::{GetChanges, GetFewChanges, TabletChanges};
 
 /// About how many changes one call may bring, and the least and most of them that one tablet may give.
 const MAX_ROWS: u32 = 1 << 20;
 const MIN_TABLET_ROWS: u32 = 1 << 12;
 const MAX_TABLET_ROWS: u32 = 1 << 16;
+/// A tablet's changes are *few* up to this fraction of those.
+const FEW_ROWS_DIVISOR: u32 = 8;
 
 /// Where a tablet's rows came from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ impl DeltaClient {
             let ask = async |(at, starts): (Lsn, BTreeSet<(TabletId, Lsn)>)| {
                 let question = |&(id, after): &_| (id, GetChanges { after, columns: columns.clone(), max_rows });
                 let questions = Vec::from_iter(starts.iter().map(question));
-                starts.into_iter().zip(self.replicas.ask(catalog, at, false, &questions).await)
+                starts.into_iter().zip(self.ask_for_changes(catalog, at, questions).await)
             };
             let answers = join_all(Vec::from_iter(intervals(tablets, after, until).into_iter().map(ask))).await;
             let answers = answers.into_iter().flatten().map(|((id, _), answer)| Ok(answer?.map(|found| (id, found))));
@@ -67,6 +69,24 @@ impl DeltaClient {
             }
             until = Lsn(after.0.midpoint(until.0));
         }
+    }
+
+    /// The last moment's changes are few, and queries wait for them. So they come by a call that queues behind no large one, and is hedged.
+    async fn ask_for_changes(
+        &self,
+        catalog: &Catalog,
+        at: Lsn,
+        questions: Vec<(TabletId, GetChanges)>,
+    ) -> Vec<Result<Option<TabletChanges>>> {
+        let few = |(id, all): &(TabletId, GetChanges)| {
+            (*id, GetFewChanges(GetChanges { max_rows: all.max_rows / FEW_ROWS_DIVISOR, ..all.clone() }))
+        };
+        let mut answers = self.replicas.ask(catalog, at, false, &Vec::from_iter(questions.iter().map(few))).await;
+        let (withheld, questions): (Vec<_>, Vec<_>) =
+            answers.iter_mut().zip(questions).filter(|(answer, _)| matches!(answer, Ok(None))).unzip();
+        let large = self.replicas.ask(catalog, at, false, &questions).await;
+        withheld.into_iter().zip(large).for_each(|(withheld, answer)| *withheld = answer);
+        answers
     }
 }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use silt_core::{JobId, Lsn, Result, TabletId};
 use silt_host::grpc::{caller, keep_until_sent};
 use silt_host::rpc::Routes;
@@ -15,8 +16,8 @@ use crate::Want;
 use crate::checkpoint::StoredTablet;
 use crate::checkpoint::pack::Pack;
 use crate::messages::{
-    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetChanges, GetDeadRows, GetGrowth, GetJobInput,
-    GetMarkers, GetTail, HasApplied, Locate, Stats, TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetChanges, GetDeadRows, GetFewChanges, GetGrowth,
+    GetJobInput, GetMarkers, GetTail, HasApplied, Locate, Stats, TabletRequest,
 };
 use crate::tablet::{Copies, DeltaTablet};
 
@@ -26,6 +27,8 @@ const INLINE_BYTES: u64 = 256 << 10;
 const PART_BYTES: u64 = 128;
 /// The most that the tails of one reply may take.
 const TAILS_BYTES: u64 = 1 << 20;
+/// How many threads may share the tablets of one call. Apply leaves only a few to readers.
+const MAX_SHARING_THREADS: usize = 4;
 
 pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<Describe>);
@@ -39,6 +42,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<GetDeadRows>);
     routes.on(node, answer::<Stats>);
     routes.on(node, answer::<GetChanges>);
+    routes.on(node, answer::<GetFewChanges>);
     routes.on(node, reached);
     routes.on(node, await_indexes);
     routes.on(node, await_load);
@@ -50,6 +54,8 @@ trait ReadRequest: TabletRequest {
     const MAY_REHYDRATE: bool = false;
     /// Whether its answers can be megabytes, for each of many readers.
     const HAS_ROWS: bool = false;
+    /// Whether its tablets are read side by side, because queries are waiting and each takes about a millisecond.
+    const IS_SHARED_OUT: bool = false;
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer>;
 
@@ -109,7 +115,12 @@ async fn read_all<Q: ReadRequest>(
         let answer = mailbox.as_ref().ok()?.try_read(|tablet| asked.read_inline(tablet, at, &mut allowance_bytes))?;
         Some(Q::fit(answer, &mut room_bytes))
     };
-    let early = Vec::from_iter(mailboxes.iter().zip(&questions).map(inline));
+    let early = if Q::IS_SHARED_OUT {
+        let answers = read_side_by_side(node, at, &mailboxes, &questions).await;
+        Vec::from_iter(answers.into_iter().map(|answer| Some(Q::fit(answer?, &mut room_bytes))))
+    } else {
+        Vec::from_iter(mailboxes.iter().zip(&questions).map(inline))
+    };
     let is_complete = early.iter().all(Option::is_some);
     // The thread has the turn, because it goes on even if the request is dropped.
     let turn = if Q::HAS_ROWS { Some(node.replies.turn_to_build(caller()).await) } else { None };
@@ -127,6 +138,25 @@ async fn read_all<Q: ReadRequest>(
         if is_complete { finish() } else { node.host.cores.foreground(finish).await };
     let Some(turn) = turn else { return (answers, questions, None) };
     (answers, questions, Some(node.replies.room_to_send(turn, sent_bytes).await))
+}
+
+/// A read that fails gives `None`, and is made again by the caller.
+async fn read_side_by_side<Q: ReadRequest>(
+    node: &DeltaState,
+    at: Lsn,
+    mailboxes: &[Result<Arc<Mailbox>>],
+    questions: &[(TabletId, Q)],
+) -> Vec<Option<Q::Answer>> {
+    let reads = Vec::from_iter(mailboxes.iter().cloned().zip(questions.iter().map(|(_, asked)| asked.clone())));
+    let mut shares = Vec::new();
+    for share in reads.chunks(reads.len().div_ceil(MAX_SHARING_THREADS).max(1)).map(<[_]>::to_vec) {
+        let mut room_bytes = TAILS_BYTES;
+        let read = move |(mailbox, asked): (Result<Arc<Mailbox>>, Q)| {
+            Some(Q::fit(asked.read(&*mailbox.ok()?, at).ok()?, &mut room_bytes))
+        };
+        shares.push(node.host.cores.foreground(move || Vec::from_iter(share.into_iter().map(read))));
+    }
+    join_all(shares).await.into_iter().flatten().collect()
 }
 
 async fn reached(node: Arc<DeltaState>, ask: Ask<HasApplied>) -> Result<Vec<Result<()>>> {
@@ -241,6 +271,20 @@ impl ReadRequest for GetChanges {
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
         let found = mailbox.read(|tablet| tablet.changes(at, self))?;
         found.map(|found| mailbox.check_disk(found.load())).transpose()
+    }
+}
+
+impl ReadRequest for GetFewChanges {
+    const IS_SHARED_OUT: bool = true;
+
+    fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
+        self.0.read(mailbox, at)
+    }
+
+    fn fit(answer: Self::Answer, room_bytes: &mut u64) -> Self::Answer {
+        *room_bytes =
+            room_bytes.checked_sub(answer.as_ref()?.columns.iter().map(|column| column.len() as u64).sum())?;
+        answer
     }
 }
 

@@ -17,8 +17,8 @@ use datafusion_proto::bytes::{
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, NodeName};
+use silt_join::JoinOutputExec;
 use silt_scan::fused::FusedExec;
-use silt_scan::join_output::JoinOutputExec;
 use silt_scan::known_order::KnownOrderExec;
 use silt_scan::leaf::{ScanExec, ScanSpec};
 use silt_scan::reader::TableReader;
@@ -28,7 +28,7 @@ use super::assignment::Assignment;
 use super::task_root::TaskRootExec;
 use super::top_groups::{HeadsExec, Ranking};
 use crate::sorts::ExternalSortExec;
-use crate::windows::CountedWindowExec;
+use crate::windows::{CountedWindowExec, TopRows, TopRowsExec};
 
 #[derive(Debug)]
 pub struct Codec {
@@ -67,6 +67,7 @@ pub(super) enum Operator {
     KnownOrder(Option<Vec<u8>>),
     /// It is encoded as the same sort of no rows.
     ExternalSort(Vec<u8>),
+    TopRows(TopRows),
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -91,6 +92,8 @@ impl PhysicalExtensionCodec for Codec {
             Operator::Fused
         } else if node.is::<CountedWindowExec>() {
             Operator::CountedWindow
+        } else if let Some(rows) = node.downcast_ref::<TopRowsExec>() {
+            Operator::TopRows(rows.top.clone())
         } else if let Some(heads) = node.downcast_ref::<HeadsExec>() {
             Operator::Heads(heads.ranking)
         } else if let Some(known) = node.downcast_ref::<KnownOrderExec>() {
@@ -125,6 +128,7 @@ impl PhysicalExtensionCodec for Codec {
             (Ok(Operator::Yield), [input]) => JoinOutputExec::over(input.clone()),
             (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
             (Ok(Operator::CountedWindow), [input]) => Ok(CountedWindowExec::over(input.clone())),
+            (Ok(Operator::TopRows(top)), [input]) => Ok(TopRowsExec::over(input.clone(), top)),
             (Ok(Operator::Heads(ranking)), [input]) => Ok(HeadsExec::over(input.clone(), ranking)),
             (Ok(Operator::KnownOrder(None)), [input]) => Ok(KnownOrderExec::over(input.clone(), None)),
             (Ok(Operator::KnownOrder(Some(sort))), [input]) => {

@@ -342,6 +342,12 @@ impl Distribution {
             settings: attempt.settings.clone(),
         };
         self.configure_stages(state.config_mut(), &attempt, header.to_headers()?).map_err(from_datafusion)?;
+        let streams = workers.size() * state.config().target_partitions();
+        let buffer_bytes = stages::channels::buffer_bytes(context.memory_pool().memory_limit(), streams);
+        state
+            .config_mut()
+            .set_distributed_worker_connection_buffer_budget_bytes(buffer_bytes)
+            .map_err(from_datafusion)?;
         let plan = self.0.stage_planner.distribute(plan, workers, &mut state).await.map_err(from_datafusion)?;
         if !plan.is::<DistributedExec>() || stages::sends_unknown_function(&plan, 1, self.0.sessions.functions()) {
             return Ok(None);
@@ -366,7 +372,6 @@ impl Distribution {
         config.set_distributed_local_worker_context(node.stage_worker.to_local_worker_context(url_of(&node.me)?));
         config.set_distributed_passthrough_headers(headers)?;
         config.set_distributed_metrics_collection(attempt.with_metrics)?;
-        config.set_distributed_worker_connection_buffer_budget_bytes(stages::channels::BUFFER_BYTES)?;
         // LZ4 sets up megabytes of buffers for each array, however small, and does it on the network's threads.
         config.set_distributed_compression(None)
     }

@@ -2,10 +2,10 @@
 //!
 //! | when | what is loaded |
 //! |---|---|
-//! | The rosters give it a new share. | All of that share, before any of its work moves here. |
+//! | The rosters give it a new share. | All of that share, before any of its work moves here. If nodes are leaving, its second copies too. |
 //! | A job announces its output. | Its blocks of the new files, while the job waits to swap them in. |
 //! | Every few seconds, while the cluster has queries. | What its share has gained, so that a standby stays warm. |
-//! | As often, if no other node has its blocks in memory. | The blocks of which it is the second holder, onto its disk. |
+//! | As often, in the oldest group, if that has memory for only one copy. | The blocks of which it is the second holder, onto its disk. |
 //! | The catalog changes. | Copies of its new files, if they are of tables that call for them. |
 
 use std::collections::{BTreeMap, HashMap};
@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, File, Job, Member, MemberState, Pool};
+use silt_core::catalog::{Catalog, File, Job, Member, MemberState, Pool, Roster};
 use silt_core::{JobId, NodeName, PartId, Result};
 use silt_host::{Flight, WeakFlight};
 use silt_log::WarmOutput;
@@ -70,8 +70,10 @@ struct RosterHolders {
     share: Share,
     /// Each roster, and how many of its nodes hold each block.
     rosters: Vec<(Owners, usize)>,
-    /// The serving roster, if it has the only copy in memory.
-    only_copy: Option<Owners>,
+    /// The rosters whose second holders keep their copies on disk: the serving one and the latest of the oldest group. That
+    /// group keeps them even beside others, since those may all leave within seconds.
+    on_disk: [Option<Owners>; 2],
+    node: NodeName,
     running: BTreeMap<NodeName, Arc<Member>>,
 }
 
@@ -79,10 +81,11 @@ impl RosterHolders {
     fn new(pool: Pool<'_>, node: &NodeName) -> Self {
         let rosters = pool.rosters.groups.iter().flat_map(|group| [&group.serving, group.latest()]).dedup();
         let running = pool.members().filter(|member| member.state != MemberState::Down);
-        let serving = pool.rosters.groups.iter().map(|group| &group.serving).filter(|roster| !roster.nodes.is_empty());
-        let only_copy = serving.exactly_one().ok().filter(|roster| !roster.has_second_holders);
+        let oldest = pool.rosters.groups.iter().find(|group| !group.latest().nodes.is_empty());
+        let on_disk = |roster: &Roster| (!roster.has_second_holders).then(|| Owners::new(roster, pool.catalog));
         Self {
-            only_copy: only_copy.map(|roster| Owners::new(roster, pool.catalog)),
+            on_disk: oldest.map(|group| [&group.serving, group.latest()].map(on_disk)).unwrap_or_default(),
+            node: node.clone(),
             share: Share::of(node, pool),
             rosters: rosters
                 .map(|it| (Owners::new(it, pool.catalog), 1 + usize::from(it.has_second_holders)))
@@ -103,7 +106,13 @@ impl Holders for RosterHolders {
     }
 
     fn on_disk(&self, part: &Part, block: u32) -> Option<Arc<Member>> {
-        self.running.get(self.only_copy.as_ref()?.holders(part, block).nth(1)?).cloned()
+        let [serving, _] = &self.on_disk;
+        self.running.get(serving.as_ref()?.holders(part, block).nth(1)?).cloned()
+    }
+
+    fn includes_this_disk(&self, part: &Part, block: u32) -> bool {
+        let [_, latest] = &self.on_disk;
+        latest.as_ref().is_some_and(|owners| owners.holders(part, block).nth(1) == Some(&self.node))
     }
 
     fn everyone(&self) -> Vec<Arc<Member>> {
@@ -119,10 +128,19 @@ impl Distribution {
         let _load = ShareLoad::begin(share_loads);
         let holders = RosterHolders::new(self.pool(catalog), &self.0.me.name);
         let began = Instant::now();
+        let others = || holders.running.values().filter(|member| member.name != holders.node);
         let load = async || {
             // The second pass finds the files that were swapped in during the first. Chunks go last, since they live for
             // only seconds.
             loader.load_files(&holders, WhenFull::EvictOthers, began).await?;
+            // With no other node serving, clients are waiting, and would sooner have their blocks from the disk.
+            if others().any(|member| member.state != MemberState::Starting) {
+                loader.read_back(&holders).await?;
+            }
+            // Otherwise the fleet that the leavers leave behind could not lose a node.
+            if others().any(|member| member.state == MemberState::Draining) && self.has_loaded() {
+                self.0.fleet.note_disk_standby(loader.fill_disk_standby(&holders).await?);
+            }
             loader.load_files(&holders, WhenFull::Stop, began).await?;
             loader.load_changes(&holders).await
         };
@@ -185,13 +203,15 @@ impl Distribution {
         matches!(state, Some(MemberState::Up | MemberState::Draining)) && self.0.reader.has_pool_been_queried()
     }
 
-    /// It rests while the fleet is changing or lacks a node, since the store and the peers then have more urgent loads.
+    /// It rests while its group is changing or lacks a node, or any node is joining, since the store and the peers then have more urgent loads.
     async fn keep_disk_standby(&self) -> Infallible {
         let loader = &self.0.warming.loader;
         let is_settled = |catalog: &Catalog| {
             let pool = self.pool(catalog);
             let is_up = |node| pool.member(node).is_some_and(|member| member.state == MemberState::Up);
-            pool.rosters.groups.iter().all(|group| group.next.is_none() && group.serving.nodes.iter().all(is_up))
+            let mut own = pool.rosters.groups.iter().filter(|group| group.serving.has(&self.0.me.name));
+            own.all(|group| group.next.is_none() && group.serving.nodes.iter().all(is_up))
+                && pool.members().all(|member| member.state != MemberState::Starting)
         };
         let mut catalogs = self.0.reader.watch_catalog();
         loop {
@@ -204,7 +224,7 @@ impl Distribution {
             tokio::select! {
                 biased;
                 _ = catalogs.wait_for(|catalog| !is_settled(catalog)) => {}
-                outcome = loader.load_disk_standby(&holders) => {
+                outcome = loader.top_up_disk_standby(&holders) => {
                     log_failure(outcome.map(|is_loaded| self.0.fleet.note_disk_standby(is_loaded)));
                 }
             }

@@ -100,6 +100,11 @@ impl ShownOperator {
         complete: &dyn Fn(&dyn ExecutionPlan, &mut Self),
         idle: &mut Vec<String>,
     ) -> Vec<Self> {
+        // A join is run by the operator above it, which has some of its metrics.
+        let (plan, of_runner) = match plan.children()[..] {
+            [join] if has_run && plan.name() == "JoinOutputExec" => (&**join, plan.metrics()),
+            _ => (plan, None),
+        };
         let line = DisplayableExecutionPlan::new(plan).one_line().to_string();
         let detail = line.split_once(": ").map_or("", |(_, detail)| detail.trim_end());
         let name = plan.name().split('(').next().unwrap_or_default().trim_end_matches("Exec");
@@ -115,7 +120,10 @@ impl ShownOperator {
             return vec![operator];
         }
         // An operator registers its metrics when it is started. One that has none at all only passes rows on.
-        let metrics = plan.metrics();
+        let mut metrics = plan.metrics();
+        for metric in of_runner.iter().flat_map(|metrics| metrics.iter()) {
+            metrics.get_or_insert_default().push(metric.clone());
+        }
         let was_started = metrics.as_ref().is_some_and(|metrics| metrics.iter().next().is_some());
         if !was_started && operator.workers.is_empty() && (metrics.is_some() || operator.inputs.len() == 1) {
             idle.extend(metrics.map(|_| operator.name));

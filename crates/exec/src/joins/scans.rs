@@ -52,6 +52,10 @@ impl<'a> Scan<'a> {
         self.table.is_unique(self.name_of(column))
     }
 
+    pub fn is_sorted_by(&self, column: usize) -> bool {
+        self.table.is_sorted_by(self.name_of(column))
+    }
+
     pub fn has_integers(&self, column: usize) -> bool {
         self.node.projected_schema.field(column).data_type().is_integer()
     }

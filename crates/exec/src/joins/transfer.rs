@@ -74,14 +74,17 @@ pub async fn transfer(plan: LogicalPlan, is_forced: bool, runner: &impl KeyScann
 }
 
 /// Whether one table is joined to a small one or two by their integer keys. That is done inside its scan, which needs no
-/// help, unless the join is on its own key too.
+/// help, unless the join is on its own key too, or a filtered table such as a calendar could spare it whole blocks.
 fn is_small_star(inputs: usize, scans: &HashMap<usize, Scan<'_>>, links: &[PartnerLink]) -> bool {
     let Some((&centre, largest)) = scans.iter().max_by_key(|&(input, scan)| (scan.spec.table_rows, input)) else {
         return false;
     };
     let is_from_small_key = |PartnerLink { from, to, .. }: &PartnerLink| {
         let is_small_key = |scan: &Scan<'_>| {
-            !scan.spec.is_of_big_table() && scan.is_unique(from.column) && scan.has_integers(from.column)
+            !scan.spec.is_of_big_table()
+                && scan.is_unique(from.column)
+                && scan.has_integers(from.column)
+                && !(scan.is_filtered() && largest.is_sorted_by(to.column))
         };
         scans.get(&from.input).is_some_and(is_small_key) && !largest.is_unique(to.column)
     };
@@ -114,10 +117,26 @@ impl Transfer<'_> {
             Some(scan) => {
                 let saved = self.sum(&helped, |scan| scan.spec.rows_visited());
                 let may_narrow = scan.is_filtered() || scan.spec.live_rows() * VALUES_PER_KEY <= self.most_keys(links);
-                may_narrow && scan.spec.rows_visited() <= SCANS_PER_JOIN * saved
+                let may_help = !scan.is_large() || self.leads_to_large_scan(source, &helped);
+                may_narrow && may_help && scan.spec.rows_visited() <= SCANS_PER_JOIN * saved
             }
             None => self.sum(own, Scan::expected_rows) <= self.sum(&helped, Scan::expected_rows),
         }
+    }
+
+    /// Whether one of the `helped` scans is large, or could pass its keys on to one that is.
+    fn leads_to_large_scan(&self, source: usize, helped: &[usize]) -> bool {
+        let mut seen = HashSet::from([source]);
+        let mut pending = helped.to_vec();
+        while let Some(input) = pending.pop() {
+            if !self.was_run.contains(&input) && seen.insert(input) {
+                if self.scans[&input].is_large() {
+                    return true;
+                }
+                pending.extend(self.links.iter().filter(|link| link.from.input == input).map(|link| link.to.input));
+            }
+        }
+        false
     }
 
     /// The most combinations of values that the linked columns of any large scan may have.

@@ -87,12 +87,17 @@ impl QueryAdmission {
         holdup: impl Fn() -> Holdup,
         start: impl FnOnce() -> F,
     ) -> Result<T> {
+        // A query scans its whole window if it cannot read a rollup's edge. That would be the worst answer to a refusal.
+        if let Some(earlier) = account.refusal().get() {
+            return Err(earlier.clone());
+        }
+        let refuse = |refusal| Err(account.refusal().get_or_init(|| refusal).clone());
         let mut is_demoted = account.review();
         let queue = if is_demoted { &self.demoted } else { &self.ordinary };
         // A query that has already run a subquery, or an earlier attempt, is not refused, because that would waste the work.
         let is_new = !account.note_admission();
         if is_new && queue.is_backlogged() && self.is_full() {
-            return Err(refusal("cores", "this node has more queries than it can answer in time"));
+            return refuse(refusal("cores", "this node has more queries than it can answer in time"));
         }
         let mut permit = queue.acquire().await;
         if !is_demoted && account.review() {
@@ -104,7 +109,7 @@ impl QueryAdmission {
         tokio::select! {
             biased;
             outcome = start() => outcome,
-            refusal = self.hold((kind, permit), account, is_new, holdup) => Err(refusal),
+            refusal = self.hold((kind, permit), account, is_new, holdup) => refuse(refusal),
         }
     }
 
@@ -287,6 +292,21 @@ mod tests {
         assert_eq!(started as usize, PERMITS_PER_CORE + WAITING_PERMITS_PER_CORE);
         assert!(refused > 50, "{refused}");
         assert_eq!(started_and_refused(Holdup::Client).await, (100, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_that_was_refused_cannot_come_back_with_another_plan() {
+        let ledger = CpuLedger::new(0, None);
+        ledger.open_account(1, RoleId(1)).charge(|| std::thread::sleep(Duration::from_millis(1)));
+        let admission = &QueryAdmission::new(ledger.clone(), 1, Duration::from_secs(2));
+        let crowd = join_all((0..100).map(|_| timed(admission, Duration::ZERO, Duration::from_secs(1), false)));
+        let latecomer = async {
+            sleep(Duration::from_secs(5)).await;
+            let account = ledger.open_account(2, RoleId(1));
+            let plan = || admission.run(&account, || Holdup::Other, || async { Ok(()) });
+            [plan().await.is_ok(), plan().await.is_ok()]
+        };
+        assert_eq!(tokio::join!(crowd, latecomer).1, [false, false]);
     }
 
     /// Runs a query that arrives after `delay` and takes `time`. Returns how long its answer or its refusal took.

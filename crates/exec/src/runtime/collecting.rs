@@ -17,6 +17,7 @@ use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature,
 };
+use silt_sql::functions::aggregates::value_lists;
 use silt_sql::scratch;
 
 pub(super) const NAMES: [&str; 2] = ["array_agg", "string_agg"];
@@ -94,7 +95,10 @@ impl AggregateUDFImpl for Collecting {
 
     fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         let keeps_views = keeps_views(&arguments);
-        Ok(Box::new(CountedState::new(self.0.create_groups_accumulator(arguments)?, keeps_views)))
+        let is_plain = keeps_views && !arguments.ignore_nulls;
+        let of_numbers = value_lists::accumulator(arguments.expr_fields[0].data_type()).filter(|_| is_plain);
+        let accumulator = of_numbers.map_or_else(|| self.0.create_groups_accumulator(arguments), Ok)?;
+        Ok(Box::new(CountedState::new(accumulator, keeps_views)))
     }
 }
 

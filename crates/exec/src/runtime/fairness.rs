@@ -5,7 +5,8 @@
 //!
 //! - It has had all of the node's cores for `engine.demote_after`, or the equivalent.
 //! - Its connection has lately been using over half of the cores.
-//! - Its role has lately been using over half of the cores, more than all other roles together, and some other role is active.
+//! - Its role has *crowded* the node in the last seconds, by having over half of the cores for a tenth of a second. It has also
+//!   lately used more than all other roles together, and some other role is active.
 //!
 //! A demoted query's tasks move to a pool of their own. Its threads have a lower priority, and they also rest while ordinary
 //! work needs the cores. They rest for at most [`REST_RATIO`] times as long as they run, so a demoted query always advances. On
@@ -18,13 +19,14 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::hash::Hash;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use datafusion::execution::TaskContext;
 use parking_lot::Mutex;
+use silt_core::Error;
 use silt_core::access::RoleId;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -33,6 +35,10 @@ use super::decaying_rate::DecayingRate;
 
 /// Time that was used this long ago counts for half as much.
 const HALF_LIFE: Duration = Duration::from_millis(700);
+/// The same for crowding. Until that is noticed, the other roles' tasks queue behind the crowd's.
+const CROWDING_HALF_LIFE: Duration = Duration::from_millis(100);
+/// A demoted role rests, and so uses less. That must not at once make its next queries ordinary again.
+const CROWDING_LASTS: Duration = Duration::from_secs(3);
 /// An account reports to the node's ledger each time that it has used this much more.
 const REPORT_NS: u64 = 2_000_000;
 /// The other roles are active if they use this fraction of one core. A query every few seconds is enough.
@@ -70,6 +76,8 @@ pub struct CpuLedger {
     usage: Mutex<RecentUsage>,
     /// How many threads are running ordinary work at this moment, and how many are running demoted work.
     running: [AtomicUsize; 2],
+    /// Whether the last report found any role crowding the node.
+    is_crowded: AtomicBool,
     /// When a worker of one of this node's queries last said that it was saturated.
     worker_saturated_at: Mutex<Option<Instant>>,
 }
@@ -81,12 +89,13 @@ pub(super) struct Demotion {
 
 impl CpuLedger {
     pub(super) fn new(cores: usize, demotion: Option<Demotion>) -> Arc<Self> {
-        let usage = Mutex::new(RecentUsage::new(Instant::now()));
-        Arc::new(Self { cores, demotion, usage, running: <_>::default(), worker_saturated_at: Mutex::default() })
+        let usage = Mutex::new(RecentUsage::new(Instant::now(), cores));
+        let (running, is_crowded, worker_saturated_at) = Default::default();
+        Arc::new(Self { cores, demotion, usage, running, is_crowded, worker_saturated_at })
     }
 
     pub(crate) fn open_account(self: &Arc<Self>, connection: i32, role: RoleId) -> CpuAccount {
-        let (used_ns, stints, is_demoted, was_admitted) = Default::default();
+        let (used_ns, stints, is_demoted, was_admitted, refusal) = Default::default();
         let account = CpuAccount(Arc::new(CpuAccountState {
             ledger: self.clone(),
             connection,
@@ -95,6 +104,7 @@ impl CpuLedger {
             stints,
             is_demoted,
             was_admitted,
+            refusal,
         }));
         account.review();
         account
@@ -150,6 +160,7 @@ struct CpuAccountState {
     stints: AtomicUsize,
     is_demoted: AtomicBool,
     was_admitted: AtomicBool,
+    refusal: OnceLock<Error>,
 }
 
 impl CpuAccount {
@@ -168,7 +179,7 @@ impl CpuAccount {
         let Some(demotion) = &ledger.demotion else { return false };
         let has_used_too_much = || {
             Duration::from_nanos(used_ns.load(Relaxed)) > demotion.after * ledger.cores as u32
-                || ledger.usage.lock().dominates(Instant::now(), *connection, *role, ledger.cores)
+                || ledger.usage.lock().dominates(Instant::now(), *connection, *role)
         };
         if !is_demoted.load(Relaxed) && has_used_too_much() && !is_demoted.swap(true, Relaxed) {
             metrics::counter!("silt_query_demotions_total").increment(1);
@@ -211,12 +222,19 @@ impl CpuAccount {
         self.0.was_admitted.swap(true, Relaxed)
     }
 
+    /// Why admission has refused the query, if it has.
+    pub(super) fn refusal(&self) -> &OnceLock<Error> {
+        &self.0.refusal
+    }
+
     /// Runs `task` on this account. If the query is demoted meanwhile, the task moves to the demoted pool.
     pub(super) async fn run<T: Send + 'static>(
         self,
         mut task: Pin<Box<impl Future<Output = T> + Send + ?Sized + 'static>>,
     ) -> T {
-        let must_move = || self.is_demoted() && REST_ALLOWED.get().is_none();
+        // A crowd has many tasks queued, and each would otherwise have a stint here before it was reviewed.
+        let is_demoted = || self.is_demoted() || self.0.ledger.is_crowded.load(Relaxed) && self.review();
+        let must_move = || REST_ALLOWED.get().is_none() && is_demoted();
         let here = poll_fn(|context| match must_move() {
             true => Poll::Ready(None),
             false => self.charge(|| task.as_mut().poll(context)).map(Some),
@@ -250,7 +268,10 @@ impl CpuAccount {
         // The first report is made in advance, so that even the smallest query shows its role to be active.
         let reports = (before_ns + ran.as_nanos() as u64).div_ceil(REPORT_NS) - before_ns.div_ceil(REPORT_NS);
         if reports > 0 {
-            ledger.usage.lock().add(Instant::now(), *connection, *role, Duration::from_nanos(reports * REPORT_NS));
+            let (mut usage, now) = (ledger.usage.lock(), Instant::now());
+            usage.add(now, *connection, *role, Duration::from_nanos(reports * REPORT_NS));
+            ledger.is_crowded.store(usage.crowd(now).is_some(), Relaxed);
+            drop(usage);
             self.review();
         }
     }
@@ -294,37 +315,60 @@ impl Drop for Stint<'_> {
 
 /// How many cores have lately been in use: in all, and by each connection and each role.
 struct RecentUsage {
+    cores: usize,
     all: DecayingRate,
     connections: HashMap<i32, DecayingRate>,
     roles: HashMap<RoleId, DecayingRate>,
+    roles_just_now: HashMap<RoleId, DecayingRate>,
+    /// The last role that crowded the node while it was ahead of the others, and when.
+    crowded: Option<(RoleId, Instant)>,
 }
 
 impl RecentUsage {
-    fn new(now: Instant) -> Self {
-        Self { all: DecayingRate::new(now, HALF_LIFE), connections: HashMap::new(), roles: HashMap::new() }
+    fn new(now: Instant, cores: usize) -> Self {
+        let (connections, roles, roles_just_now) = Default::default();
+        Self { cores, all: DecayingRate::new(now, HALF_LIFE), connections, roles, roles_just_now, crowded: None }
     }
 
     fn add(&mut self, now: Instant, connection: i32, role: RoleId, ran: Duration) {
-        fn rate_of<K: Hash + Eq>(rates: &mut HashMap<K, DecayingRate>, key: K, now: Instant) -> &mut DecayingRate {
-            // Forget those that have fallen silent whenever the map would otherwise have to grow.
-            if rates.len() == rates.capacity() && !rates.contains_key(&key) {
-                rates.retain(|_, rate| rate.at(now) > ACTIVE_CORES);
-                rates.reserve(rates.len());
-            }
-            rates.entry(key).or_insert_with(|| DecayingRate::new(now, HALF_LIFE))
-        }
         self.all.add(now, ran);
-        rate_of(&mut self.connections, connection, now).add(now, ran);
-        rate_of(&mut self.roles, role, now).add(now, ran);
+        add_to(&mut self.connections, connection, HALF_LIFE, now, ran);
+        let of_role = add_to(&mut self.roles, role, HALF_LIFE, now, ran);
+        let just_now = add_to(&mut self.roles_just_now, role, CROWDING_HALF_LIFE, now, ran);
+        if just_now > self.cores as f64 / 2.0 && of_role > self.all.at(now) / 2.0 {
+            self.crowded = Some((role, now));
+        }
     }
 
-    fn dominates(&self, now: Instant, connection: i32, role: RoleId, cores: usize) -> bool {
-        let half = cores as f64 / 2.0;
-        let of_connection = self.connections.get(&connection).map_or(0.0, |rate| rate.at(now));
-        let of_role = self.roles.get(&role).map_or(0.0, |rate| rate.at(now));
-        let of_other_roles = self.all.at(now) - of_role;
-        of_connection > half || (of_role > half && of_role > of_other_roles && of_other_roles > ACTIVE_CORES)
+    /// The role that must give way to the others.
+    fn crowd(&self, now: Instant) -> Option<RoleId> {
+        let (role, _) = self.crowded.filter(|&(_, at)| now.duration_since(at) < CROWDING_LASTS)?;
+        let of_role = self.roles.get(&role)?.at(now);
+        (ACTIVE_CORES..of_role).contains(&(self.all.at(now) - of_role)).then_some(role)
     }
+
+    fn dominates(&self, now: Instant, connection: i32, role: RoleId) -> bool {
+        let of_connection = self.connections.get(&connection).map_or(0.0, |rate| rate.at(now));
+        of_connection > self.cores as f64 / 2.0 || self.crowd(now) == Some(role)
+    }
+}
+
+/// Returns the key's new rate.
+fn add_to<K: Hash + Eq>(
+    rates: &mut HashMap<K, DecayingRate>,
+    key: K,
+    half_life: Duration,
+    now: Instant,
+    ran: Duration,
+) -> f64 {
+    // Forget those that have fallen silent whenever the map would otherwise have to grow.
+    if rates.len() == rates.capacity() && !rates.contains_key(&key) {
+        rates.retain(|_, rate| rate.at(now) > ACTIVE_CORES);
+        rates.reserve(rates.len());
+    }
+    let rate = rates.entry(key).or_insert_with(|| DecayingRate::new(now, half_life));
+    rate.add(now, ran);
+    rate.at(now)
 }
 
 #[cfg(test)]
@@ -337,11 +381,11 @@ mod tests {
     /// The usage of eight cores after five seconds in which each connection has used so many of them.
     fn after(loads: &[(i32, RoleId, f64)]) -> impl Fn(i32, RoleId, u64) -> bool + use<> {
         let (start, step) = (Instant::now(), Duration::from_millis(10));
-        let mut usage = RecentUsage::new(start);
+        let mut usage = RecentUsage::new(start, 8);
         for now in (1..=500).map(|steps| start + step * steps) {
             loads.iter().for_each(|&(connection, role, cores)| usage.add(now, connection, role, step.mul_f64(cores)));
         }
-        move |connection, role, later| usage.dominates(start + Duration::from_secs(5 + later), connection, role, 8)
+        move |connection, role, later| usage.dominates(start + Duration::from_secs(5 + later), connection, role)
     }
 
     #[test]
@@ -357,6 +401,21 @@ mod tests {
         assert!(!after(&batch)(10, BATCH, 0));
         let dominates = after(&[batch, vec![(1, ANALYSTS, 0.1)]].concat());
         assert!(dominates(10, BATCH, 0) && dominates(99, BATCH, 0) && !dominates(1, ANALYSTS, 0));
+    }
+
+    #[test]
+    fn a_crowd_is_noticed_at_once_and_is_not_forgiven_for_resting() {
+        let (start, step) = (Instant::now(), Duration::from_millis(10));
+        let mut usage = RecentUsage::new(start, 8);
+        let mut is_crowd_after = |steps: std::ops::Range<u32>, cores: u32| {
+            for now in steps.clone().map(|steps| start + step * steps) {
+                usage.add(now, 1, ANALYSTS, step / 4);
+                usage.add(now, 2, BATCH, step * cores);
+            }
+            usage.dominates(start + step * steps.end, 3, BATCH)
+        };
+        assert!(!is_crowd_after(0..500, 0) && is_crowd_after(500..512, 8));
+        assert!(is_crowd_after(512..700, 1) && !is_crowd_after(700..900, 1));
     }
 
     #[tokio::test]

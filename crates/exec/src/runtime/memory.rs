@@ -1,10 +1,13 @@
 //! The memory that queries hold in their operators.
 //!
-//! Of the node's budget, one query may take half, and all large queries together seven eighths. The rest is kept for
+//! Of the node's budget, one query may take three quarters, and all large ones together seven eighths. The rest is for
 //! queries that hold little, so no number of large ones can fail a small one. [Demoted](super::fairness) queries stop
 //! short of another eighth, which leaves room for a dashboard's joins. An operator that is refused spills if
 //! it can, and otherwise fails its query: with `53000` if it would have had the memory but for other queries, and else
 //! with `53200`.
+//!
+//! A join cannot give back a table that it is using. So joins stop at three quarters of their query's limit, and the other
+//! operators measure themselves against what the joins have left.
 //!
 //! A cursor holds its memory for as long as its client likes. So the large queries of any role but `silt` stop at three quarters
 //! of what other roles have left. Its small ones stop at fifteen sixteenths of that, or thirteen of the whole budget.
@@ -36,24 +39,30 @@ use silt_core::access::RoleId;
 use silt_host::memory::MemoryAccount;
 use silt_host::stall::note_progress;
 use silt_host::{ByteBudget, Reservation, RoleShares};
+use silt_join::JOIN_CONSUMER;
 use silt_scan::fused::{LayoutCache, SummaryCache};
+use silt_spill::SpillFolder;
 use silt_sql::batch_rows::BatchRowLimit;
 use silt_sql::error::{CROWDED_OUT, from_datafusion, to_datafusion};
 use silt_sql::{cancel, scratch};
 
 use super::fairness::CpuAccount;
 use super::progress::{BudgetShortage, QueryProgress};
-use super::spill::SpillFolder;
 use crate::settings::EngineSettings;
 
 /// Without this bound, the first partition to merge its spilled files would take the memory that the others need for
 /// theirs.
 const MAX_FILES_MERGED: usize = 8;
 
-/// The operators that may take as much again as they have reserved, by the start of their consumers' names. A join
-/// copies its build side into one batch. A recursion doubles its hash table, and its batches can be so small that
-/// their bookkeeping outweighs their rows.
-const UNDERSTATED: [&str; 4] = ["HashJoinInput", "CrossJoinExec", "NestedLoopJoinLoad", "RecursiveQuery"];
+/// The operator that may take as much again as it has reserved, by the start of its consumer's name. A recursion doubles its
+/// hash table, and its batches can be so small that their bookkeeping outweighs their rows.
+const UNDERSTATED: &str = "RecursiveQuery";
+
+/// No operator is told to spill while it holds less than this, since it needs a few batches to merge what it has spilled.
+const MIN_FAIR_BYTES: usize = 1 << 20;
+
+/// The consumers that hold the batches on their way between nodes. They never ask, and hold a few for each stream.
+const IN_TRANSIT: [&str; 2] = ["NetworkBoundary", "WorkerConnection"];
 
 /// What a query may allocate for the batches between its operators, however small the operators' budget is.
 const BATCHES_BYTES: u64 = 64 << 20;
@@ -74,6 +83,8 @@ pub struct QueryMemory {
     pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
     /// What the queries' environments share: the spill folder.
     shared: RuntimeEnv,
+    /// Joins use it directly.
+    pub(super) spill_folder: Arc<SpillFolder>,
     /// The partial aggregates that are kept between queries. They have a bound of their own.
     pub(crate) summary_cache: Arc<SummaryCache>,
     /// So do the layouts of small tables.
@@ -82,9 +93,9 @@ pub struct QueryMemory {
 
 impl QueryMemory {
     pub fn new(settings: &EngineSettings, spill_folder: Option<&Path>) -> Result<Self> {
-        let folder = SpillFolder::open(spill_folder, settings.spill_bytes, settings.stall_timeout)?;
+        let spill_folder = Arc::new(SpillFolder::open(spill_folder, settings.spill_bytes, settings.stall_timeout)?);
         let disk = DiskManagerBuilder::default()
-            .with_temp_file_factory(Arc::new(folder))
+            .with_temp_file_factory(spill_folder.clone())
             .with_max_spill_merge_fan_in(MAX_FILES_MERGED);
         // The default registry can read any local file.
         let stores = DefaultObjectStoreRegistry::new();
@@ -94,7 +105,7 @@ impl QueryMemory {
         let node = ByteBudget::new(settings.memory_bytes as u64);
         let summary_cache = Arc::new(SummaryCache::new(settings.reuse_bytes));
         let layout_cache = Arc::new(LayoutCache::new(settings.layout_bytes));
-        // A query may reserve half of the node's budget, and operators overshoot between two checks. It is also charged
+        // A query may reserve most of the node's budget, and operators overshoot between two checks. It is also charged
         // for the summaries and layouts that it leaves behind.
         let account_limit_bytes = node.limit_bytes() + settings.reuse_bytes + settings.layout_bytes + BATCHES_BYTES;
         Ok(Self {
@@ -104,6 +115,7 @@ impl QueryMemory {
             partitions: settings.thread_count()?,
             pools: Arc::default(),
             shared: shared.build().map_err(from_datafusion)?,
+            spill_folder,
             summary_cache,
             layout_cache,
         })
@@ -161,6 +173,8 @@ impl QueryMemory {
             cpu: OnceLock::new(),
             reservation,
             understated_bytes: 0.into(),
+            join_bytes: 0.into(),
+            in_transit_bytes: 0.into(),
             spillers: 0.into(),
         })
     }
@@ -233,7 +247,9 @@ struct QueryPool {
     reservation: Arc<Reservation>,
     /// How much of that is held by the [`UNDERSTATED`] operators.
     understated_bytes: AtomicUsize,
-    /// How many of its operators can spill.
+    join_bytes: AtomicUsize,
+    in_transit_bytes: AtomicUsize,
+    /// How many of its operators can spill, other than joins.
     spillers: AtomicUsize,
 }
 
@@ -242,6 +258,7 @@ struct QueryPool {
 struct PoolTotals {
     query_bytes: usize,
     understated_bytes: usize,
+    join_bytes: usize,
     node_bytes: usize,
     /// Absent if its role may take the whole budget.
     role_bytes: Option<usize>,
@@ -257,12 +274,21 @@ impl QueryPool {
     }
 
     fn limit_bytes(&self) -> usize {
-        self.node_limit_bytes() / 2
+        self.node_limit_bytes() / 4 * 3
+    }
+
+    /// The total that a reservation counts in, beside the query's.
+    fn subtotal_of(&self, reservation: &MemoryReservation) -> Option<&AtomicUsize> {
+        match reservation.consumer() {
+            _ if is_understated(reservation) => Some(&self.understated_bytes),
+            consumer if is_join(consumer) => Some(&self.join_bytes),
+            consumer => IN_TRANSIT.contains(&consumer.name()).then_some(&self.in_transit_bytes),
+        }
     }
 
     /// Whether the totals, which already include what is asked for, are within bounds.
     fn allows(&self, reservation: &MemoryReservation, additional: usize, totals: PoolTotals) -> bool {
-        let PoolTotals { query_bytes, understated_bytes, node_bytes, role_bytes } = totals;
+        let PoolTotals { query_bytes, understated_bytes, join_bytes, node_bytes, role_bytes } = totals;
 
         // The last eighth of the node's budget is only for small queries, and the one before it is not for demoted ones.
         let is_small = query_bytes <= self.node_limit_bytes() / 128;
@@ -283,16 +309,26 @@ impl QueryPool {
         // operators that cannot spill, and for merging what was spilled. A sort starts earlier still, because what it
         // has not spilled stays held while the windows and joins above it do their work.
         let is_sort = reservation.consumer().name().starts_with("ExternalSorter");
-        let soft_limit = self.limit_bytes() / if is_sort { 4 } else { 2 };
-        let is_under_pressure = query_bytes > soft_limit || node_bytes > node_limit / 4 * 3;
-        let fair_bytes = query_bytes.min(soft_limit) / self.spillers.load(Relaxed).max(1);
-        // An exchange spills each batch to a file of its own, so it waits longer. But it must leave room for its slowest reader.
-        let holds_too_much = if reservation.consumer().name().starts_with("RepartitionExec") {
-            query_bytes > self.limit_bytes() / 4 * 3
+        let left_by_joins = self.limit_bytes().saturating_sub(join_bytes);
+        let other_bytes = query_bytes.saturating_sub(join_bytes);
+        let soft_limit = left_by_joins / if is_sort { 4 } else { 2 };
+        let is_under_pressure = other_bytes > soft_limit || node_bytes > node_limit / 4 * 3;
+        let fair_bytes = (query_bytes.min(soft_limit) / self.spillers.load(Relaxed).max(1)).max(MIN_FAIR_BYTES);
+        let wanted_bytes = reservation.size() + additional;
+        let holds_too_much = if is_join(reservation.consumer()) {
+            // A small table may go further, since its join would otherwise have to write out all of a large probe side.
+            let is_small_table = wanted_bytes <= self.limit_bytes() / 64;
+            join_bytes > self.limit_bytes() / 8 * if is_small_table { 7 } else { 6 }
+                || query_bytes > self.limit_bytes() / 16 * 15
+                // Of what other queries have left, the joins leave a fifth for the operators that cannot spill.
+                || node_bytes + join_bytes / 4 > node_limit && !is_small_table
+        } else if reservation.consumer().name().starts_with("RepartitionExec") {
+            // An exchange spills each batch to a file of its own, so it waits longer. But it must leave room for its slowest reader.
+            other_bytes > left_by_joins / 8 * if reservation.size() > 0 { 6 } else { 7 }
         } else {
-            is_under_pressure && reservation.size() + additional > fair_bytes
+            reservation.size() > 0 && is_under_pressure && wanted_bytes > fair_bytes
         };
-        let should_spill = reservation.consumer().can_spill() && !is_small && reservation.size() > 0 && holds_too_much;
+        let should_spill = reservation.consumer().can_spill() && !is_small && holds_too_much;
 
         // An understated operator may grow only while there is room for all such operators to double what they held.
         let unreserved_bytes = if is_understated(reservation) { understated_bytes - additional } else { 0 };
@@ -302,7 +338,11 @@ impl QueryPool {
 }
 
 fn is_understated(reservation: &MemoryReservation) -> bool {
-    UNDERSTATED.iter().any(|name| reservation.consumer().name().starts_with(name))
+    reservation.consumer().name().starts_with(UNDERSTATED)
+}
+
+fn is_join(consumer: &MemoryConsumer) -> bool {
+    consumer.name() == JOIN_CONSUMER
 }
 
 impl MemoryPool for QueryPool {
@@ -311,34 +351,38 @@ impl MemoryPool for QueryPool {
     }
 
     fn register(&self, consumer: &MemoryConsumer) {
-        self.spillers.fetch_add(consumer.can_spill().into(), Relaxed);
+        self.spillers.fetch_add((consumer.can_spill() && !is_join(consumer)).into(), Relaxed);
     }
 
     fn unregister(&self, consumer: &MemoryConsumer) {
-        self.spillers.fetch_sub(consumer.can_spill().into(), Relaxed);
+        self.spillers.fetch_sub((consumer.can_spill() && !is_join(consumer)).into(), Relaxed);
     }
 
     fn grow(&self, reservation: &MemoryReservation, additional: usize) {
-        if is_understated(reservation) {
-            self.understated_bytes.fetch_add(additional, Relaxed);
+        if let Some(subtotal) = self.subtotal_of(reservation) {
+            subtotal.fetch_add(additional, Relaxed);
         }
         self.reservation.grow(additional as u64);
     }
 
     fn shrink(&self, reservation: &MemoryReservation, freed: usize) {
-        if is_understated(reservation) {
-            self.understated_bytes.fetch_sub(freed, Relaxed);
+        if let Some(subtotal) = self.subtotal_of(reservation) {
+            subtotal.fetch_sub(freed, Relaxed);
         }
         self.reservation.shrink(freed as u64);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> DataFusionResult<()> {
         self.grow(reservation, additional);
+        // Batches in transit make operators spill, but do not fail those that cannot. The query's account bounds them.
+        let excused_bytes = if reservation.consumer().can_spill() { 0 } else { self.in_transit_bytes.load(Relaxed) };
+        let counted = |bytes: usize| bytes.saturating_sub(excused_bytes);
         let totals = PoolTotals {
-            query_bytes: self.reserved(),
+            query_bytes: counted(self.reserved()),
             understated_bytes: self.understated_bytes.load(Relaxed),
-            node_bytes: self.node_used_bytes(),
-            role_bytes: self.reservation.budget().role_bytes().map(|bytes| bytes as usize),
+            join_bytes: self.join_bytes.load(Relaxed),
+            node_bytes: counted(self.node_used_bytes()),
+            role_bytes: self.reservation.budget().role_bytes().map(|bytes| counted(bytes as usize)),
         };
         if self.allows(reservation, additional, totals) {
             return Ok(());
@@ -350,7 +394,8 @@ impl MemoryPool for QueryPool {
                 PoolTotals { node_bytes: totals.query_bytes, role_bytes: None, ..totals },
             );
         self.shrink(reservation, additional);
-        let can_spill_more = reservation.consumer().can_spill() && reservation.size() > 0;
+        let can_spill_more =
+            reservation.consumer().can_spill() && (reservation.size() > 0 || is_join(reservation.consumer()));
         if would_fit_alone && !can_spill_more {
             self.progress.shortage.note();
         }
@@ -388,7 +433,7 @@ mod tests {
             reservation.try_grow(mib << 20).map(|()| reservation).map_err(|error| from_datafusion(error).sql_state())
         };
         let _others = [grow(40).unwrap(), grow(40).unwrap()];
-        assert_eq!([40, 60].map(|mib| grow(mib).unwrap_err().as_str().to_owned()), ["53000", "53200"]);
+        assert_eq!([40, 80].map(|mib| grow(mib).unwrap_err().as_str().to_owned()), ["53000", "53200"]);
     }
 
     #[test]
@@ -405,6 +450,29 @@ mod tests {
         let memory = QueryMemory::new(&EngineSettings { memory_bytes: 128 << 20, ..<_>::default() }, None).unwrap();
         let _large = [100, 101].map(|role| Vec::from_iter(std::iter::from_fn(|| grow_as(&memory, role, 8))));
         assert!(grow_as(&memory, 100, 1).is_some() && grow_as(&memory, 101, 1).is_some());
+    }
+
+    #[test]
+    fn a_lone_join_may_take_most_of_the_budget_and_leaves_room_for_the_operators_above_it() {
+        let memory = QueryMemory::new(&EngineSettings { memory_bytes: 128 << 20, ..<_>::default() }, None).unwrap();
+        let pool = memory.for_query(RoleId::ADMIN).memory_pool.clone();
+        let [large, small] = [(); 2].map(|()| silt_join::optional_reservation(&pool));
+        let groups = MemoryConsumer::new("GroupedHashAggregateStream[0]").with_can_spill(true).register(&pool);
+        for reservation in [&large, &small, &groups] {
+            while reservation.try_grow(1 << 20).is_ok() {}
+        }
+        assert_eq!([large, small, groups].map(|it| it.size() >> 20), [72, 1, 11]);
+    }
+
+    #[test]
+    fn batches_in_transit_make_an_exchange_spill_and_do_not_fail_a_function() {
+        let memory = QueryMemory::new(&EngineSettings { memory_bytes: 64 << 20, ..<_>::default() }, None).unwrap();
+        let pool = memory.for_query(RoleId::ADMIN).memory_pool.clone();
+        let network = MemoryConsumer::new(IN_TRANSIT[0]).register(&pool);
+        network.grow(60 << 20);
+        let ask =
+            |name, can_spill| MemoryConsumer::new(name).with_can_spill(can_spill).register(&pool).try_grow(1 << 20);
+        assert!(ask("RepartitionExec[0]", true).is_err() && ask("a function's result", false).is_ok());
     }
 
     fn grow_as(memory: &QueryMemory, role: u32, mib: usize) -> Option<MemoryReservation> {

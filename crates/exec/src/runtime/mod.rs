@@ -6,14 +6,12 @@ mod admission;
 mod collecting;
 mod decaying_rate;
 mod delivery;
-mod disk_calls;
 mod fairness;
 mod memory;
 mod parsing;
 mod progress;
 mod queue_length;
 pub mod sessions;
-mod spill;
 mod threads;
 mod watchdog;
 

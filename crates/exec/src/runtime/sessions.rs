@@ -207,6 +207,7 @@ impl Sessions {
         set_settings(config, settings);
         config.set_extension(Arc::new(self.ledger.open_account(settings.connection, settings.role)));
         config.set_extension(Arc::new(settings.reuse_aggregates));
+        config.set_extension(Arc::new(self.memory.spill_folder.for_role(settings.role)));
         config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));
         (self.planner.configure)(config, settings);
         if settings.worst_join_sides {

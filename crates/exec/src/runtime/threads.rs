@@ -49,6 +49,8 @@ const STACK_BYTES: usize = 128 << 20;
 pub struct TaskThreads {
     pub planning: Handle,
     pub running: Handle,
+    /// For long work that no query waits for.
+    pub background: Handle,
 }
 
 pub struct Threads {
@@ -111,7 +113,15 @@ impl Threads {
 
     /// The threads for the tasks that this node runs for other nodes' queries.
     pub fn for_tasks(&self) -> TaskThreads {
-        TaskThreads { planning: self.small.handle.clone(), running: self.large.handle.clone() }
+        TaskThreads {
+            planning: self.small.handle.clone(),
+            running: self.large.handle.clone(),
+            background: self.demoted.handle.clone(),
+        }
+    }
+
+    pub fn for_brief_work(&self) -> &Handle {
+        &self.small.handle
     }
 
     pub fn queries_waiting(&self) -> f64 {

@@ -12,7 +12,7 @@ use datafusion::common::Result;
 use datafusion::physical_plan::metrics::Time;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use silt_scan::join_output::compact_strings;
+use silt_join::compact_strings;
 use tokio::task::yield_now;
 
 use super::row_sizes::row_sizes;
@@ -31,7 +31,7 @@ pub(super) fn keys_of(batch: &RecordBatch) -> &BinaryArray {
 }
 
 /// The first bytes of a key, which decide most comparisons.
-pub(super) fn prefix_of(key: &[u8]) -> u128 {
+fn prefix_of(key: &[u8]) -> u128 {
     let mut prefix = [0; 16];
     let len = key.len().min(prefix.len());
     prefix[..len].copy_from_slice(&key[..len]);

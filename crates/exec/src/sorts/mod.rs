@@ -9,6 +9,7 @@
 //!
 //! A sort for only a few rows stays DataFusion's, which keeps them in a heap.
 
+mod held;
 mod merge;
 mod row_sizes;
 mod sorter;
@@ -167,8 +168,13 @@ mod tests {
                         arrow_cast(repeat(md5(value::text), CASE WHEN value % 5000 = 4999 THEN 900 ELSE value % 3 END), 'Utf8View') AS text,
                         make_array(arrow_cast(md5((value % 50)::text), 'Utf8View'), NULL) AS list
                     FROM range(30000)";
-        for order in ["n DESC, id", "text, id DESC", "list DESC, n NULLS FIRST, id", "repeat(text, 3), id LIMIT 10500"]
-        {
+        for order in [
+            "n DESC, id",
+            "text, id DESC",
+            "list DESC, n NULLS FIRST, id",
+            "repeat(text, 3), id LIMIT 10500",
+            "repeat('x', 200) || (n % 7) DESC, md5((id % 40)::text), id DESC",
+        ] {
             let query = format!("SELECT * FROM ({rows}) ORDER BY {order}");
             let expected = rows_of(&query, None).await;
             for memory_bytes in [1 << 30, 4 << 20, 640 << 10] {

@@ -1,7 +1,7 @@
-//! Runs DataFusion's window operators within the query's memory.
+//! Runs window functions within the query's memory. Where only the [`top_rows`] of each partition are wanted, most others are dropped first.
 //!
-//! Neither of them counts what it holds, and neither can spill. [`CountedWindowExec`] stands above each, and runs a
-//! copy of it on input that is counted on the way in:
+//! Neither of DataFusion's two operators counts what it holds, and neither can spill. [`CountedWindowExec`] stands above each. It
+//! computes the usual functions itself, in [`columnar`]. For any other it runs a copy of the operator, on input that is counted on the way in:
 //!
 //! - `BoundedWindowAggExec` returns each row once its frame is complete. A row is counted until it has been returned,
 //!   but its strings until its window partition ends, because the operator's buffer keeps them alive until then. If the rows are wide,
@@ -13,9 +13,12 @@
 //! And a copy can find [`calendar_frames`], which DataFusion cannot, and be given some [`peers`] in one batch.
 
 mod calendar_frames;
+mod columnar;
 mod copied_texts;
+mod kernels;
 mod peers;
 mod results;
+mod top_rows;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -44,7 +47,9 @@ use silt_scan::fused::read_once_in_order;
 use silt_sql::batch_rows::MAX_BATCH_ROWS;
 use silt_sql::plan_walk::Walk;
 
+use self::columnar::ColumnarWindow;
 use self::copied_texts::{copy_texts, with_types};
+pub use self::top_rows::{TopRows, TopRowsExec, drop_outranked};
 use crate::Plan;
 
 type WindowOutput = BoxStream<'static, Result<RecordBatch>>;
@@ -281,7 +286,10 @@ impl ExecutionPlan for CountedWindowExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let output = if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
+        let metrics = BaselineMetrics::new(&self.metrics, partition);
+        let output = if let Some(columnar) = ColumnarWindow::of(&self.window, &context) {
+            columnar.run(self.window.children()[0].execute(partition, context)?, metrics.elapsed_compute().clone())
+        } else if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
             let mut input = bounded.input().execute(partition, context.clone())?;
             let (calls, order, schema) = (bounded.window_expr(), bounded.input_order_mode.clone(), self.schema());
             if calls.iter().any(|call| calendar_frames::needs_whole_partition(&**call, &schema)) {
@@ -301,7 +309,6 @@ impl ExecutionPlan for CountedWindowExec {
         } else {
             return internal_err!("{} is not a window", self.window.name());
         };
-        let metrics = BaselineMetrics::new(&self.metrics, partition);
         let output = output.map_ok(move |batch| batch.record_output(&metrics));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), output)))
     }

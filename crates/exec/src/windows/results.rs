@@ -49,9 +49,7 @@ pub(super) fn counted(
 }
 
 fn is_median(call: &Arc<dyn WindowExpr>) -> bool {
-    let plain = call.as_any().downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
-    let sliding = call.as_any().downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr);
-    plain.or(sliding).is_some_and(|aggregate| aggregate.fun().name() == "median")
+    super::kernels::aggregate_of(&**call).is_some_and(|aggregate| aggregate.fun().name() == "median")
 }
 
 #[derive(Debug)]

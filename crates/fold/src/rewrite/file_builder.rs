@@ -123,8 +123,8 @@ impl FileBuilder {
         if self.parquet.rows() > 0 {
             let written = self.parquet.finish()?;
             file.footer = Some(Extent { object: parquet.clone(), bytes: written.footer });
-            (file.rows, file.footer_checksum, file.columns) =
-                (written.rows, written.footer_checksum, FileColumns::within_budget(written.columns, &self.schema));
+            (file.rows, file.footer_checksum) = (written.rows, written.footer_checksum);
+            file.columns = FileColumns::within_budget(written.columns, &self.schema, written.bytes.len() as u64);
             objects.push((parquet, written.bytes));
         }
         Ok((file, objects))

@@ -9,15 +9,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::{Lsn, NodeName, Result};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::LogClient;
 use super::link::{CALL_MARGIN, LeaderLink};
+use super::{INLINE_BYTES, LogClient};
 use crate::messages::{FeedEntries, FeedPage, Follow};
 use crate::settings::POLL_WAIT;
 use crate::{Feed, FilteredFeed};
@@ -30,6 +30,8 @@ const RATE_PERIOD: Duration = Duration::from_secs(1);
 const STAY: Duration = Duration::from_secs(2);
 /// A follower is too slow if the backlog has grown after reading from it for this long.
 const TRIAL: Duration = Duration::from_millis(500);
+/// A large page is decompressed on this many threads.
+const UNPACKING_THREADS: u64 = 4;
 
 pub(super) struct FeedReader {
     link: Arc<LeaderLink>,
@@ -47,7 +49,7 @@ struct Trial {
 }
 
 /// A request in flight for the next page.
-pub(super) type ReadAhead = (Follow, AbortOnDropHandle<Result<FilteredFeed>>);
+pub(super) type ReadAhead = (Follow, AbortOnDropHandle<Result<Option<FeedPage>>>);
 
 /// What decides whether the feed is read from the leader or from a follower.
 #[derive(Clone, Copy)]
@@ -84,16 +86,20 @@ impl LogClient {
             Some(Ok(Ok(page))) => page,
             _ => self.0.feed.clone().read(request.clone()).await?,
         };
-        if let Feed::Records { through, committed, .. } = page.feed
-            && through < committed
-        {
+        let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated.into()) };
+        if through < committed {
             // The caller is behind, so fetch the next page now. The network would otherwise be idle while this one is
-            // dispatched.
+            // unpacked and dispatched.
             let next = Follow { after: through, ..request };
             let fetch = AbortOnDropHandle::new(tokio::spawn(self.0.feed.clone().read(next.clone())));
             *self.0.read_ahead.lock() = Some((next, fetch));
         }
-        Ok(page)
+        let omitted_bytes = if let FeedEntries::Filtered { omitted_bytes, .. } = entries { omitted_bytes } else { 0 };
+        let piece_bytes = entries.size_bytes().div_ceil(UNPACKING_THREADS).max(2 * INLINE_BYTES);
+        let unpack = |piece: FeedEntries| self.link().compute(piece.size_bytes(), move || piece.unpack());
+        let pieces = try_join_all(entries.into_pieces(piece_bytes).into_iter().map(unpack)).await?;
+        let records = pieces.into_iter().flatten().collect();
+        Ok(FilteredFeed { feed: Feed::Records { records, through, committed }, omitted_bytes })
     }
 }
 
@@ -114,18 +120,16 @@ impl FeedReader {
         Self { link, load: Mutex::new(load), trial: Mutex::default() }
     }
 
-    async fn read(self: Arc<Self>, request: Follow) -> Result<FilteredFeed> {
+    async fn read(self: Arc<Self>, request: Follow) -> Result<Option<FeedPage>> {
         let asked = Instant::now();
         let page = match self.ask_a_follower(request.clone()).await {
             Some(page) => Some(page),
             None => self.ask_the_leader(request).await?,
         };
-        let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated.into()) };
-        let size_bytes = entries.size_bytes();
-        self.note_page(size_bytes, through < committed, asked.elapsed());
-        let omitted_bytes = if let FeedEntries::Filtered { omitted_bytes, .. } = entries { omitted_bytes } else { 0 };
-        let records = self.link.compute(size_bytes, move || entries.unpack()).await?;
-        Ok(FilteredFeed { feed: Feed::Records { records, through, committed }, omitted_bytes })
+        if let Some(FeedPage { entries, through, committed }) = &page {
+            self.note_page(entries.size_bytes(), through < committed, asked.elapsed());
+        }
+        Ok(page)
     }
 
     fn note_page(&self, size_bytes: u64, has_backlog: bool, took: Duration) {

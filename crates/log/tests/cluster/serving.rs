@@ -306,6 +306,17 @@ async fn a_leader_gives_way_if_the_query_nodes_reach_only_its_followers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_pages_of_the_feed_keep_their_order() {
+    let (_cluster, client) = Cluster::start(11, LogSettings::default()).await;
+    let start = client.snapshot().await.unwrap().lsn;
+    let written = Vec::from_iter((0..600_000).map(|key: u64| key.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    for keys in written.chunks(20_000) {
+        client.commit(upsert(TABLE, keys.iter().copied())).await.unwrap();
+    }
+    assert!(keys_after(&client, start).await == written);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_load_is_fed_by_the_followers_or_failing_them_by_the_leader() {
     let (cluster, client) = Cluster::start(11, tiny()).await;
     let start = client.snapshot().await.unwrap().lsn;

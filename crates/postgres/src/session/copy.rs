@@ -8,18 +8,14 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::{ParsePermit, Sql};
-use silt_sql::types::output::Printer;
 use silt_statements::{CopyFormat, CopyHeader, CopyOptions};
 use silt_txn::Transaction;
 
 use super::Session;
 use super::block::BlockState;
-use super::cursor::write_fields;
+use super::row_format::{BINARY_HEADER, LineWriter, RowFormat};
 use super::words::StatementWords;
 use crate::wire::{ClientMessage, violation};
-
-/// A signature, then no flags and no extension.
-const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 
 /// How far a `COPY … FROM STDIN` has got, so that the rest of it can be skipped.
 #[derive(PartialEq)]
@@ -147,102 +143,30 @@ impl Session {
     }
 
     async fn send_copy(&mut self, query: Sql, permit: ParsePermit, options: CopyOptions) -> Result<u64> {
-        let lines = LineWriter { options: &options };
+        let is_binary = options.format == CopyFormat::Binary;
+        let lines = LineWriter { options };
         let mut cursor = self.query(query, &[]).await?;
         drop(permit);
         self.make_changes(&mut cursor).await?;
         let names = cursor.columns.iter().map(|column| &*column.name).collect_vec();
         let replies = &mut self.client.replies;
-        replies.begin_copy_out(options.format == CopyFormat::Binary, names.len());
-        if options.header != CopyHeader::Absent {
+        replies.begin_copy_out(is_binary, names.len());
+        if lines.options.header != CopyHeader::Absent {
             replies.copy_data(|out| {
-                lines.line(names.len(), out, |column, out| {
+                lines.write(&vec![false; names.len()], out, |column, out| {
                     out.extend(names[column].bytes());
                     Some(())
                 })
             });
         }
-        let forced = names.iter().map(|name| options.forces_quotes(name)).collect_vec();
-        // Drivers expect the binary header in the same message as the first row.
-        let mut header = BINARY_HEADER;
-        let rows = cursor.for_each(&mut self.client, 0, |printers, row, replies| {
-            replies.copy_data(|out| match options.format {
-                CopyFormat::Binary => {
-                    out.extend_from_slice(std::mem::take(&mut header));
-                    write_fields(printers, row, |_| true, out);
-                }
-                _ => lines.row(printers, row, &forced, out),
-            });
-        });
-        let rows = rows.await?;
-        if options.format == CopyFormat::Binary {
+        let forced = names.iter().map(|name| lines.options.forces_quotes(name)).collect_vec();
+        let format = if is_binary { RowFormat::BinaryCopy } else { RowFormat::CopyLines(lines.into(), forced) };
+        let rows = cursor.send_as(&mut self.client, self.server.engine.threads_for_brief_work(), format, 0).await?;
+        if is_binary {
+            let header = if rows == 0 { BINARY_HEADER } else { &[] };
             self.client.replies.copy_data(|out| out.extend(header.iter().chain(&[0xff, 0xff])));
         }
         self.client.replies.copy_done();
         Ok(rows)
-    }
-}
-
-/// Writes the lines of `COPY … TO` in the text and CSV formats.
-struct LineWriter<'a> {
-    options: &'a CopyOptions,
-}
-
-impl LineWriter<'_> {
-    fn row(&self, printers: &[Printer], row: usize, forced: &[bool], out: &mut Vec<u8>) {
-        self.fields(forced, out, |column, out| {
-            (!printers[column].is_null(row)).then(|| printers[column].text(row, out))
-        });
-    }
-
-    fn line(&self, columns: usize, out: &mut Vec<u8>, write: impl Fn(usize, &mut Vec<u8>) -> Option<()>) {
-        self.fields(&vec![false; columns], out, write);
-    }
-
-    /// `write` appends a column's plain text, or returns `None` for null. Most text needs no escaping, and stays put.
-    fn fields(&self, forced: &[bool], out: &mut Vec<u8>, write: impl Fn(usize, &mut Vec<u8>) -> Option<()>) {
-        for (column, &is_forced) in forced.iter().enumerate() {
-            if column > 0 {
-                out.push(self.options.delimiter);
-            }
-            let start = out.len();
-            match write(column, out) {
-                None => out.extend(self.options.null.bytes()),
-                Some(()) if self.options.format == CopyFormat::Csv => self.quote_from(start, is_forced, out),
-                Some(()) => self.escape_from(start, out),
-            }
-        }
-        out.push(b'\n');
-    }
-
-    fn quote_from(&self, start: usize, is_forced: bool, out: &mut Vec<u8>) {
-        let text = &out[start..];
-        let is_special = |byte: &u8| [self.options.delimiter, self.options.quote, b'\n', b'\r'].contains(byte);
-        if is_forced || text == self.options.null.as_bytes() || text == b"\\." || text.iter().any(is_special) {
-            let text = out.split_off(start);
-            out.push(self.options.quote);
-            for byte in text {
-                if byte == self.options.quote || byte == self.options.escape {
-                    out.push(self.options.escape);
-                }
-                out.push(byte);
-            }
-            out.push(self.options.quote);
-        }
-    }
-
-    fn escape_from(&self, start: usize, out: &mut Vec<u8>) {
-        let escaped = |byte: u8| match byte {
-            8..=13 => Some(b"btnvfr"[usize::from(byte - 8)]),
-            _ => (byte == b'\\' || byte == self.options.delimiter).then_some(byte),
-        };
-        if out[start..].iter().any(|&byte| escaped(byte).is_some()) {
-            for byte in out.split_off(start) {
-                match escaped(byte) {
-                    Some(letter) => out.extend([b'\\', letter]),
-                    None => out.push(byte),
-                }
-            }
-        }
     }
 }

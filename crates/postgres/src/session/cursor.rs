@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::{ResultColumn, RowStream, SettingChange};
 use silt_sql::types::output::Printer;
 use silt_sql::{PgType, TimeZone};
 use silt_statements::Returned;
+use tokio::runtime::Handle;
 
 use super::prepared::{Described, ResultShape};
-use crate::wire::{CHANGED_RESULT, Client, FREE_BYTES, Formats, ReplyBuffer, SessionBudgets};
+use super::row_format::RowFormat;
+use super::sending::{PieceSender, UnsentRows};
+use crate::wire::{CHANGED_RESULT, Client, Formats, SessionBudgets};
 
 /// This is PostgreSQL's limit on the columns of a result.
 const MAX_COLUMNS: usize = 1_664;
@@ -68,9 +71,7 @@ pub(super) struct ResultCursor {
     pub changes: Vec<SettingChange>,
     batches: BoxStream<'static, Result<RecordBatch>>,
     zone: TimeZone,
-    /// The present batch, and its rows that are still to be sent.
-    printers: Vec<Printer>,
-    rows: std::ops::Range<usize>,
+    unsent: UnsentRows,
     /// Whether stopping halfway loses nothing, unlike the rows that a write has returned.
     is_query: bool,
 }
@@ -83,8 +84,7 @@ impl ResultCursor {
             batches: rows.boxed(),
             zone: zone.clone(),
             changes: vec![],
-            printers: vec![],
-            rows: 0..0,
+            unsent: UnsentRows::default(),
             is_query: true,
         })
     }
@@ -93,7 +93,7 @@ impl ResultCursor {
         let columns = returned.columns.clone();
         // The stream owns all of `returned`, so the memory reservation lasts until the last row has been sent.
         let batches = stream::iter(std::iter::from_fn(move || returned.next_batch().map(Ok))).boxed();
-        Self { columns, batches, zone: zone.clone(), changes: vec![], printers: vec![], rows: 0..0, is_query: false }
+        Self { columns, batches, zone: zone.clone(), changes: vec![], unsent: UnsentRows::default(), is_query: false }
     }
 
     /// Columns of text, each with its name.
@@ -108,8 +108,7 @@ impl ResultCursor {
             batches: stream::iter([batch]).boxed(),
             zone: TimeZone::utc(),
             changes: vec![],
-            printers: vec![],
-            rows: 0..0,
+            unsent: UnsentRows::default(),
             is_query: false,
         }
     }
@@ -146,51 +145,48 @@ impl ResultCursor {
     }
 
     /// Sends up to `max_rows` rows, or all if that is zero, and says how many there were.
-    pub async fn send(&mut self, client: &mut Client, formats: &Formats, max_rows: u64) -> Result<u64> {
-        formats.check(self.columns.len())?;
-        self.for_each(client, max_rows, |printers, row, replies| {
-            replies.row(|body| write_fields(printers, row, |column| formats.is_binary(column), body));
-        })
-        .await
-    }
-
-    pub async fn for_each(
+    pub async fn send(
         &mut self,
         client: &mut Client,
+        threads: &Handle,
+        formats: &Formats,
         max_rows: u64,
-        mut write: impl FnMut(&[Printer], usize, &mut ReplyBuffer),
     ) -> Result<u64> {
-        let mut count = 0;
-        while count < max_rows || max_rows == 0 {
-            let Some(row) = self.rows.next() else {
-                let Some(batch) = client.watch(self.batches.try_next()).await? else { break };
-                self.printers = printers_of(&self.columns, &batch, &self.zone)?;
-                self.rows = 0..batch.num_rows();
+        formats.check(self.columns.len())?;
+        let is_binary = (0..self.columns.len()).map(|column| formats.is_binary(column)).collect();
+        self.send_as(client, threads, RowFormat::DataRows(is_binary), max_rows).await
+    }
+
+    pub async fn send_as(
+        &mut self,
+        client: &mut Client,
+        threads: &Handle,
+        format: RowFormat,
+        max_rows: u64,
+    ) -> Result<u64> {
+        let max_rows = if max_rows == 0 { u64::MAX } else { max_rows };
+        let mut sender = PieceSender::new(client, format, threads, self.is_query);
+        while sender.rows_taken < max_rows {
+            if !self.unsent.is_empty() {
+                sender.take(&mut self.unsent, (max_rows - sender.rows_taken) as usize).await?;
                 continue;
+            }
+            // The rows that are ready must not wait for those that the query has yet to find.
+            let next = match sender.is_ahead() {
+                true => self.batches.try_next().now_or_never(),
+                false => Some(sender.client.watch(self.batches.try_next()).await),
             };
-            let bytes = size_of_row(&self.printers, row);
-            let _room = if bytes > FREE_BYTES { Some(Box::pin(client.room_for_row(bytes)).await?) } else { None };
-            client.replies.or_nothing(|replies| write(&self.printers, row, replies))?;
-            count += 1;
-            if client.is_full() {
-                client.flush().await?;
-                // A fast reader would otherwise keep this thread from other connections, and from heartbeats.
-                tokio::task::yield_now().await;
-                // One batch can be many gigabytes of rows.
-                if self.is_query {
-                    client.check()?;
+            match next.transpose()? {
+                Some(Some(batch)) => {
+                    self.unsent = UnsentRows::new(printers_of(&self.columns, &batch, &self.zone)?, batch.num_rows());
                 }
+                Some(None) => break,
+                None => sender.send_oldest().await?,
             }
         }
-        Ok(count)
+        sender.catch_up().await?;
+        Ok(sender.rows_taken)
     }
-}
-
-/// Writes the number of fields, and then each field's length and value. A `DataRow` and a row of a binary `COPY` both
-/// have this form.
-pub(super) fn write_fields(printers: &[Printer], row: usize, is_binary: impl Fn(usize) -> bool, out: &mut Vec<u8>) {
-    out.extend((printers.len() as u16).to_be_bytes());
-    printers.iter().enumerate().for_each(|(column, printer)| printer.field(row, is_binary(column), out));
 }
 
 pub(super) fn check_width(columns: &[ResultColumn]) -> Result<()> {

@@ -124,7 +124,9 @@ impl Session {
             StatementOutcome::Rows { cursor, verb } => {
                 self.make_changes(cursor).await?;
                 self.has_rows_to_send = true;
-                let rows = cursor.send(&mut self.client, formats, max_rows).await?;
+                let rows = cursor
+                    .send(&mut self.client, self.server.engine.threads_for_brief_work(), formats, max_rows)
+                    .await?;
                 if max_rows > 0 && rows == max_rows {
                     return Ok(None);
                 }
@@ -148,7 +150,8 @@ impl Session {
             return Err(Error::unsupported(format!("\"{name}\" is not a cursor")));
         };
         self.make_changes(cursor).await?;
-        let rows = cursor.send(&mut self.client, formats, max_rows).await?;
+        let rows =
+            cursor.send(&mut self.client, self.server.engine.threads_for_brief_work(), formats, max_rows).await?;
         self.portals.insert(name.to_owned(), portal);
         Ok(rows)
     }

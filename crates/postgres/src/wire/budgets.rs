@@ -117,6 +117,13 @@ impl SessionBudgets {
         self.rows.take_if_long(ProtocolStep::Run, bytes).await
     }
 
+    /// Room for rows that are written ahead of the socket. They take so little of the budget that they keep no role from its share.
+    pub fn try_for_rows_ahead(&self, bytes: usize) -> Option<HeldMemory> {
+        let all = &self.rows.all;
+        let held = HeldMemory { _of_all: Some(all.reserve(bytes as u64)), ..HeldMemory::default() };
+        (all.used_bytes() <= all.limit_bytes() / 5).then_some(held)
+    }
+
     /// Fails if [`Self::for_row`] could never succeed.
     pub fn check_row(&self, bytes: usize) -> Result<()> {
         self.rows.check_size(bytes as u64)

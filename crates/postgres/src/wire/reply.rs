@@ -28,6 +28,14 @@ pub(crate) struct ReplyBuffer {
 }
 
 impl ReplyBuffer {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), sent_bytes: 0 }
+    }
+
+    pub fn append(&mut self, later: Self) {
+        if self.bytes.is_empty() { *self = later } else { self.bytes.extend_from_slice(later.unsent()) }
+    }
+
     pub(super) fn unsent(&self) -> &[u8] {
         &self.bytes[self.sent_bytes..]
     }

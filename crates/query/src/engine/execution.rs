@@ -36,6 +36,7 @@ use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use super::row_stream::RowSender;
 use super::subtotals::{Answering, EdgeRunner, RolledUpTables, RollupAnswer, RollupUse};
 use super::{Engine, subqueries};
 use crate::planner::plan_cache::BoundPlan;
@@ -118,14 +119,25 @@ impl Execution {
     }
 
     /// As [`Self::send_rows`], for a plan from the plan cache, which is already optimised.
-    pub(super) async fn send_bound_rows(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
+    pub(super) async fn send_bound_rows(&self, bound: BoundPlan, output: RowSender) -> Result<()> {
         metrics::counter!("silt_query_generic_plans_total").increment(1);
-        match shortcut::rows_of(&bound.plan).filter(|_| !self.is_forced()) {
+        let columns = bound.generic.columns.clone();
+        let bound = match self.with_rollups(&bound.generic.plan, Some(&bound)).await {
+            Some(RollupAnswer::Rows(rows)) => {
+                output.send_whole(columns, rows);
+                return Ok(());
+            }
+            Some(RollupAnswer::Bound(answered)) => answered,
+            _ => bound,
+        };
+        let plan = bound.to_plan()?;
+        let batches = output.begin(columns);
+        match shortcut::rows_of(&plan).filter(|_| !self.is_forced()) {
             Some(rows) => {
                 bound.generic.note_shortcut();
                 self.send_shortcut(rows, batches).await
             }
-            None => Box::pin(self.run_bound(bound, batches)).await,
+            None => Box::pin(self.run_bound(plan, bound, batches)).await,
         }
     }
 
@@ -139,21 +151,11 @@ impl Execution {
         self.send_stream(|_| Ok(rows), batches, DeliveryGate::default())
     }
 
-    async fn run_bound(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
-        let bound = match self.with_rollups(&bound.plan, Some(&bound)).await {
-            Some(RollupAnswer::Rows(rows)) => {
-                if rows.num_rows() > 0 {
-                    batches.send(rows).await.ok();
-                }
-                return Ok(());
-            }
-            Some(RollupAnswer::Bound(answered)) => answered,
-            _ => bound,
-        };
-        let changed = self.with_limited_inputs_run(&bound.plan).await?;
+    async fn run_bound(&self, plan: LogicalPlan, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
+        let changed = self.with_limited_inputs_run(&plan).await?;
         // The cached operators are those of the plan as it was.
         let unchanged = changed.is_none().then_some(&bound);
-        let plan = self.with_key_filters(changed.unwrap_or_else(|| bound.plan.clone())).await?;
+        let plan = self.with_key_filters(changed.unwrap_or(plan)).await?;
         self.stream(&plan, unchanged, batches, false).await.map(drop)
     }
 
@@ -229,7 +231,7 @@ impl Execution {
         }
         let (allowed, zone) = (&self.rollup_use, &self.settings.time_zone);
         let demands = self.engine.0.demands.as_ref();
-        let tables = RolledUpTables::of(plan, &self.engine.0.rollups, allowed, demands.is_some())?;
+        let tables = RolledUpTables::of(plan, bound, &self.engine.0.rollups, allowed, demands.is_some())?;
         Box::pin(
             Answering { plan, bound, tables, allowed, demands, zone, context: &self.context, runner: self }.answer(),
         )
@@ -325,11 +327,12 @@ impl Execution {
             Some(physical) => physical,
             None => crate::planner::physical_plan(plan, &Box::new(self.session.state_for(parallelism))).await?,
         };
+        let physical = if self.settings.rewrites { windows::drop_outranked(physical)? } else { physical };
         let mut physical = sorts::bound_memory(physical, self.settings.batch_rows)?;
         if self.settings.fuse {
             physical = silt_scan::fused::fuse(physical, estimate.groups, self.settings.batch_rows)?;
         }
-        windows::count_memory(silt_scan::join_output::wrap_joins(physical)?)
+        windows::count_memory(silt_join::wrap_joins(physical)?)
     }
 
     /// Runs an optimised plan until it ends or its receiver is dropped, and returns the physical plan that ran, with

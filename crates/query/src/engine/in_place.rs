@@ -49,7 +49,7 @@ impl Engine {
             let _registration = self.0.activity.register(query.sql.text().cloned(), &settings);
             let rights = Rights::of(query, &self.0.log).await?;
             if let Some(bound) = plan.without_snapshot() {
-                return Ok(shortcut::constant_row(&bound.plan).map(|row| answer(&plan, row)));
+                return Ok(shortcut::constant_row(&bound.generic.plan).map(|row| answer(&plan, row)));
             }
             let scope = self.scope_of(&mut query.scope, &settings).await?;
             if !plan.holds_in(&scope.catalog, &settings) {

@@ -146,6 +146,11 @@ impl Engine {
         &self.0.log
     }
 
+    /// Work of under a millisecond may go to these, to leave the network's threads free.
+    pub fn threads_for_brief_work(&self) -> &tokio::runtime::Handle {
+        self.0.threads.for_brief_work()
+    }
+
     /// How many queries have lately been waiting for a core, on average. It samples, so ask a few times a second.
     pub fn queries_waiting(&self) -> f64 {
         self.0.threads.queries_waiting()
@@ -201,8 +206,7 @@ impl Engine {
             if let Some(bound) = cached {
                 let execution = Execution::new(engine.clone(), session);
                 output.watch(execution.context());
-                let rows = output.begin(bound.generic.columns.clone());
-                return execution.send_bound_rows(bound, rows).await;
+                return execution.send_bound_rows(bound, output).await;
             }
             let (began, mut timings) = (Instant::now(), Timings::default());
             let (syntax, mut wanted, scope) =
@@ -280,7 +284,7 @@ impl Engine {
             return Ok(None);
         }
         rights.check(&plan.reads, &scope.catalog)?;
-        Ok(plan.bind_values(Vec::new(), &self.0.reader, &scope.snapshot))
+        Ok(Some(plan.bind_values(Vec::new(), &self.0.reader, &scope.snapshot)))
     }
 
     /// Optimises a plan and keeps it for its text, unless it must first have some of its values computed.

@@ -50,6 +50,14 @@ impl RowSender {
         self.columns.send(columns).ok();
         self.batches
     }
+
+    /// Sends a result of one batch before its columns, so that its client is woken only once.
+    pub(super) fn send_whole(self, columns: Vec<ResultColumn>, rows: RecordBatch) {
+        if rows.num_rows() > 0 {
+            self.batches.try_send(rows).ok();
+        }
+        self.begin(columns);
+    }
 }
 
 impl RowStream {

@@ -83,12 +83,20 @@ pub(super) struct RolledUpTables(Vec<(Arc<SiltTable>, Vec<NamedRollup>)>);
 
 impl RolledUpTables {
     /// This is all that a query pays if there are none.
-    pub fn of(plan: &LogicalPlan, rollups: &Rollups, allowed: &RollupUse, learns: bool) -> Option<Self> {
+    pub fn of(
+        plan: &LogicalPlan,
+        bound: Option<&BoundPlan>,
+        rollups: &Rollups,
+        allowed: &RollupUse,
+        learns: bool,
+    ) -> Option<Self> {
         let (mut tables, mut has_aggregate) = (Vec::new(), false);
         let visited = plan.apply(|node| {
             has_aggregate |= matches!(node, LogicalPlan::Aggregate(_));
             if let (true, LogicalPlan::TableScan(scan)) = (has_aggregate, node)
-                && let Some(table) = SiltTable::from_provider(source_as_provider(&scan.source)?)
+                && let source = source_as_provider(&scan.source)?
+                && let Some(table) =
+                    SiltTable::from_provider(bound.and_then(|it| it.table_for(&*source)).unwrap_or(source))
                 && !allowed.written.contains(&table.id())
             {
                 let mut rollups = rollups.of_table(table.id());
@@ -105,7 +113,7 @@ impl RolledUpTables {
 
 pub(super) struct Answering<'a> {
     pub plan: &'a LogicalPlan,
-    /// The same plan, if it is from the cache.
+    /// Its values and tables, if it is a generic plan from the cache.
     pub bound: Option<&'a BoundPlan>,
     pub tables: RolledUpTables,
     pub allowed: &'a RollupUse,
@@ -161,7 +169,7 @@ impl Answering<'_> {
             return Some(RollupAnswer::Rows(rows));
         }
         let table = &self.tables.0[0].0;
-        generic.bind_with(bound.values.clone(), answered, table.reader(), table.snapshot()).map(RollupAnswer::Bound)
+        Some(RollupAnswer::Bound(generic.bind_with(bound.values.clone(), answered, table.reader(), table.snapshot())))
     }
 
     /// The whole result, if the plan reads only a few subtotals. If it fails, the operators are run, and say why.
@@ -272,9 +280,9 @@ impl Answering<'_> {
             };
             let generic =
                 bound.generic.derive(DerivedKind::Edge(aggregate.index, edge.kind), &edge.ends, || planned().ok());
-            let bound = generic.and_then(|generic| generic.bind_values(values, table.reader(), table.snapshot()));
+            let bound = generic.map(|generic| generic.bind_values(values, table.reader(), table.snapshot()));
             let bound = bound.ok_or_else(|| Error::internal("an edge cannot be planned"))?;
-            self.runner.run_edge(&bound.plan, Some(&bound), sender).await
+            self.runner.run_edge(&bound.to_plan()?, Some(&bound), sender).await
         };
         let collect = async {
             let mut subtotals = Vec::new();

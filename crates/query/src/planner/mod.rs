@@ -1,10 +1,9 @@
 //! Turns SQL text into a logical plan that means what PostgreSQL would mean.
 //!
-//! DataFusion does the planning. The passes around it close the gaps, and are kept in folders by kind:
+//! [`silt_syntax`] parses, and DataFusion does the planning. The passes around it close the gaps, and are kept in folders by kind:
 //!
 //! | folder | what it holds |
 //! |---|---|
-//! | [`tree`] | The parser, and tools for reading and building syntax trees. |
 //! | [`checks`] | The lists of what a query may use. |
 //! | [`workarounds`] | Repairs and refusals for DataFusion's bugs. |
 //! | [`dialect`] | Rewrites of the syntax that DataFusion lacks, or reads with another meaning. |
@@ -27,6 +26,7 @@ mod dialect;
 mod hidden_shards;
 mod inner_order;
 mod needed_keys;
+mod numbering;
 mod numbers;
 mod own_statements;
 mod parameter_bytes;
@@ -40,7 +40,6 @@ mod relations;
 pub(crate) mod rewrite;
 pub(crate) mod rewrites;
 pub(crate) mod session;
-mod tree;
 mod typing;
 pub(crate) mod workarounds;
 
@@ -57,6 +56,7 @@ use silt_exec::statement::StatementValues;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{Parameter, PgType, output};
+use silt_syntax::names;
 
 pub(crate) use self::checks::listed::ListedOperators;
 pub use self::checks::qualifiers::check_qualifiers;
@@ -71,19 +71,20 @@ pub use self::dialect::set_returning::{has_own_call, returns_set};
 pub(crate) use self::needed_keys::needed_keys;
 pub(crate) use self::parameters::describe as describe_parameters;
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};
-pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY, has_no_data};
-use self::tree::names;
-pub use self::tree::names::{Naming, pin_names};
-pub use self::tree::parse::{parse, parse_stored};
-pub use self::tree::syntax::{copied_query, table_named};
-pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
 use self::typing::{instants, keys, limits, operands, strict, text_types};
 use self::workarounds::correlated::Unnester;
-use self::workarounds::{barriers, beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
+use self::workarounds::{
+    barriers, beside_sets, correlated, deep_subqueries, draws, frames, ordering, short_circuits, structure,
+};
 use crate::request::ResultColumn;
+pub use silt_syntax::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY, has_no_data};
+pub use silt_syntax::names::{Naming, pin_names};
+pub use silt_syntax::nodes::{copied_query, table_named};
+pub use silt_syntax::parse::{parse, parse_stored};
+pub use silt_syntax::writes::Overriding;
 
 /// What a statement wants of its query.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -180,10 +181,8 @@ pub(crate) fn stoppable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 }
 
 pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::common::Result<LogicalPlan> {
-    growth::check_subqueries(&plan)?;
     growth::check_windows(&plan)?;
-    stoppable(|| Ok(state.optimizer().optimize(plan, state, |_, _| {}).and_then(short_circuits::apply)))
-        .map_err(to_datafusion)?
+    stoppable(|| Ok(deep_subqueries::optimise(plan, state).and_then(short_circuits::apply))).map_err(to_datafusion)?
 }
 
 /// DataFusion's physical planner is async, but it yields only for a scan. So each of its stints is [stoppable].
@@ -276,12 +275,10 @@ fn finish(
 /// Runs DataFusion's analyser, which casts operands to common types. Its checks refuse the subqueries that DataFusion
 /// cannot unnest, so they are left out if it will not have to.
 fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafusion::common::Result<LogicalPlan> {
-    let (analyzer, options) = (state.analyzer(), state.config_options());
     if unnester == Unnester::Silt {
-        return analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options));
+        return deep_subqueries::analyse_unchecked(plan, state);
     }
-    growth::check_subqueries(&plan)?;
-    let plan = analyzer.execute_and_check(plan, options, |_, _| {})?;
+    let plan = deep_subqueries::analyse(plan, state)?;
     correlated::check_outer_types(&plan).map(|()| plan)
 }
 

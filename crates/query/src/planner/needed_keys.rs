@@ -13,12 +13,12 @@ use silt_core::catalog::{Catalog, Table, View};
 use silt_core::names::WrittenName;
 use silt_core::{ColumnId, RelationName};
 use silt_sql::walk::{Tree, walk_mut};
+use silt_syntax::columns::NameLookup;
+use silt_syntax::nodes::{literal, name_of, number};
+use silt_syntax::parse::parse_stored;
 
 use super::dialect::{key_groups, row_in};
 use super::query_of;
-use super::tree::columns::NameLookup;
-use super::tree::parse::parse_stored;
-use super::tree::syntax::{literal, name_of, number};
 use super::workarounds::grouping;
 
 /// The tables whose keys the view needs.

@@ -27,12 +27,12 @@ use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::declared::column_type;
 use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
+use silt_syntax::nodes::{arguments, data_type, last_name, name_of, string, string_in};
 
 use super::checks::allow;
 use super::parameter_places::{compared_operands, for_each_place};
 use super::parameters::{bind, cast_compared};
 use super::relations::Relations;
-use super::tree::syntax::{arguments, data_type, last_name, name_of, string, string_in};
 use super::typing::nominal::{Nominal, TextType};
 use super::typing::text_types;
 

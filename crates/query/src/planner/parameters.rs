@@ -15,6 +15,9 @@ use silt_sql::error::from_datafusion;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
+use silt_syntax::nodes::{
+    arguments, case_when, cast, data_type, flow, last_name, literal, null, number, outcome, string, take,
+};
 
 use super::dialect::casts::normalise_type;
 use super::numbers::is_number;
@@ -23,9 +26,6 @@ use super::parameter_places::{
     cast_joined, cast_open, compared_operands, fill_unplannable, for_each_place, index_in, index_of, mark_unplannable,
 };
 use super::relations::Relations;
-use super::tree::syntax::{
-    arguments, case_when, cast, data_type, flow, last_name, literal, null, number, outcome, string, take,
-};
 use crate::request::ResultColumn;
 use crate::system::relation_operand;
 

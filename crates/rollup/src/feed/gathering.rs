@@ -110,6 +110,7 @@ pub(super) async fn make_step(
     Ok(FeedStep::new(after, until, Some(rows)))
 }
 
+/// This node comes last, so that it reads its own rows while the others read theirs.
 fn by_owner(context: &RollupContext, deaths: Vec<Deaths>) -> Vec<(Arc<Member>, Vec<Deaths>)> {
     let router = context.fleet.router();
     let mut owned = vec![Vec::<Deaths>::new(); router.members().len()];
@@ -122,7 +123,8 @@ fn by_owner(context: &RollupContext, deaths: Vec<Deaths>) -> Vec<(Arc<Member>, V
             }
         }
     }
-    router.members().iter().cloned().zip(owned).filter(|(_, deaths)| !deaths.is_empty()).collect()
+    let owners = router.members().iter().cloned().zip(owned).filter(|(_, deaths)| !deaths.is_empty());
+    owners.sorted_by_key(|(owner, _)| context.fleet.is_me(owner)).collect()
 }
 
 async fn gather_from(

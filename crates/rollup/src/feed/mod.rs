@@ -52,8 +52,10 @@ const BUDGET_DIVISOR: u64 = 8;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 const PULL_BYTES: u64 = 8 << 20;
 const PULL_TIMEOUT: Duration = Duration::from_secs(120);
-/// More would shorten a reader's wait a little, but each step has a fixed cost. See journal/serving-rollups.md.
-const STEPS_AT_ONCE: usize = 2;
+/// The feeder begins another step once the last has run this long for each that is under way. So quick steps are not cut smaller
+/// than their fixed cost is worth, and those behind a slow one are ready when it is. See journal/the-viewers-tail.md.
+const STEP_SPACING: Duration = Duration::from_millis(4);
+const MAX_STEPS_AT_ONCE: usize = 8;
 const HEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A table at one snapshot, in the little that another node needs to bring a rollup there.
@@ -176,8 +178,8 @@ impl ChangeFeeds {
     }
 
     fn new_feed(&self, table: TableId, columns: Arc<[Column]>) -> Arc<ChangeFeed> {
-        let (pairing, running, state) = Default::default();
-        Arc::new(ChangeFeed { context: self.context.clone(), table, columns, pairing, running, state })
+        let (pairing, state) = Default::default();
+        Arc::new(ChangeFeed { context: self.context.clone(), table, columns, pairing, state })
     }
 
     pub async fn serve(&self, PullSteps { table, columns, after, until, at }: PullSteps) -> Result<Vec<SentStep>> {
@@ -229,8 +231,6 @@ pub(crate) struct ChangeFeed {
     table: TableId,
     columns: Arc<[Column]>,
     pairing: Pairing,
-    /// Each load that has not ended holds a clone, so the reference count is their number plus one.
-    running: Arc<()>,
     state: Mutex<FeedState>,
 }
 
@@ -250,6 +250,15 @@ impl FeedState {
     fn note(&mut self, at: &TableAt) -> &TableAt {
         self.latest.take_if(|latest| latest.lsn < at.lsn);
         self.latest.get_or_insert_with(|| at.clone())
+    }
+
+    /// Whether the next load may begin.
+    fn has_room(&self, is_feeder: impl FnOnce() -> bool) -> bool {
+        let is_running = |load: &&StepLoad| load.steps.peek().is_none();
+        let running = self.loads.values().filter(is_running).count();
+        // Two pulls at once could both bring the step that lies across their boundary.
+        let may_overlap = |last: &StepLoad| last.began.elapsed() >= STEP_SPACING * running as u32 && is_feeder();
+        running < MAX_STEPS_AT_ONCE && self.loads.values().next_back().filter(is_running).is_none_or(may_overlap)
     }
 
     fn load_past(&self, lsn: Lsn) -> Option<&StepLoad> {
@@ -291,7 +300,7 @@ impl ChangeFeed {
         }
         loop {
             let load = self.load_after(&mut self.state.lock(), after, until, at);
-            load.start();
+            self.context.start_small(&load);
             self.load_ahead(after, until, at);
             let mut steps = load.wait().await?.iter().filter(|step| step.until > after).cloned().collect_vec();
             if let Some(last) = steps.last() {
@@ -321,12 +330,11 @@ impl ChangeFeed {
         let wanted = state.wanted.map_or(until, |wanted| wanted.max(until));
         state.wanted = Some(wanted);
         let end = state.loads.last_key_value().and_then(|(_, load)| load.end()).map_or(after, |end| end.max(after));
-        // Two pulls at once could both bring the step that lies across their boundary.
-        let at_once = || if self.context.fleet.parent(self.key()).is_some() { 1 } else { STEPS_AT_ONCE };
-        if end < wanted && latest.has_tablets_of(at) && Arc::strong_count(&self.running) <= at_once() {
+        let is_feeder = || self.context.fleet.parent(self.key()).is_none();
+        if end < wanted && latest.has_tablets_of(at) && state.has_room(is_feeder) {
             let load = self.load_after(&mut state, end, wanted, &latest);
             drop(state);
-            load.start();
+            self.context.start_small(&load);
         }
     }
 
@@ -358,9 +366,7 @@ impl ChangeFeed {
     }
 
     fn load(self: Arc<Self>, after: Lsn, until: Lsn, at: TableAt) -> BoxFuture<'static, Result<Arc<[Arc<FeedStep>]>>> {
-        let running = self.running.clone();
         Box::pin(async move {
-            let _running = running;
             let request = PullSteps { table: self.table, columns: self.columns.clone(), after, until, at };
             let fleet = &self.context.fleet;
             let mut failed = Vec::new();

@@ -32,6 +32,8 @@ pub(super) struct Demand {
     /// The changes that it sums, and those that the feed brings.
     changes: RecentRate,
     fed: RecentRate,
+    /// The readers that find the copy behind their snapshots.
+    waits: RecentRate,
     read_at: Option<Instant>,
 }
 
@@ -58,6 +60,12 @@ impl Demand {
     /// Notes a read of this node's copy, for whichever node.
     pub fn note_served_read(&mut self, now: Instant) {
         self.read_at = Some(now);
+    }
+
+    /// Notes that a reader would have to wait, and returns how many a second do.
+    pub fn note_wait(&mut self, now: Instant) -> f64 {
+        self.waits.add(1, now);
+        self.waits.at(now)
     }
 
     pub fn note_changes(&mut self, counts: ChangeCounts, now: Instant) {

@@ -33,6 +33,8 @@ const PRESENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node without a copy asks after the holders this often at first, and ever less often while nothing changes.
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(4);
+/// A new copy is read once it is this close to its table, or has stopped getting much closer.
+const CAUGHT_UP_LAG: Duration = Duration::from_millis(50);
 const MIN_SUSPENSION: Duration = Duration::from_secs(1);
 const MAX_SUSPENSION: Duration = Duration::from_secs(600);
 /// A rollup is suspended for at least this many times as long as the work that failed took.
@@ -297,8 +299,12 @@ impl Upkeep {
                         Ok(cells) => *anchor = Anchor { snapshot, cells },
                         Err(error) => return Ok(FollowEnd::Gap(error)),
                     }
+                    let last_age = std::mem::replace(&mut age, began.elapsed());
+                    // Until then its readers are better off with another holder, or with a scan.
+                    if is_catching_up(last_age, age) && !matches!(self.standing(), RollupStanding::Held { .. }) {
+                        continue;
+                    }
                     self.stand(RollupStanding::Held { versions: versions.clone(), anchored_at: table.lsn });
-                    age = began.elapsed();
                 }
             }
             self.demand.lock().note_changes(versions.tidy(), Instant::now());
@@ -333,6 +339,11 @@ impl Upkeep {
         }
         is_safe
     }
+}
+
+/// `lag` is how far behind a round has left the copy, and `last_lag` how far behind it was before.
+fn is_catching_up(last_lag: Duration, lag: Duration) -> bool {
+    lag > CAUGHT_UP_LAG && lag < last_lag * 3 / 4
 }
 
 enum FollowEnd {

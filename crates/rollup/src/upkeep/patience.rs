@@ -2,8 +2,10 @@
 //!
 //! It waits for as long as the scans of all who wait on its node would take, so it loses at most about that much either way. A few readers
 //! therefore soon scan. Thousands go on waiting, since their scans would swamp the fleet.
+//!
+//! A reader whose scan is short does not wait at all, if waits have lately been longer than that scan, and such readers are few.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use silt_cells::SliceRequest;
@@ -20,6 +22,11 @@ const SCAN_START: Duration = Duration::from_millis(20);
 const SCAN_NANOS_PER_ROW: u64 = 4;
 /// A rollup of a table with so few rows in files is always used, so that a view can be tried on a sample.
 const FEW_ROWS: u64 = 1 << 20;
+/// A scan makes its own trips to the delta, which take about this long.
+const SCAN_TRIPS: Duration = Duration::from_millis(10);
+/// A scan is short up to this many rows. Those that are made only to save a wait may take this share of the cores that rollups use.
+const SHORT_SCAN_ROWS: u64 = 1 << 22;
+const SHORT_SCANS_RATIO: f64 = 1.0 / 16.0;
 
 impl Upkeep {
     pub(super) async fn until_scan_is_quicker(&self, table: &TableAt, request: &SliceRequest) {
@@ -29,15 +36,23 @@ impl Upkeep {
     async fn weigh_waiting(&self, table: &TableAt, request: &SliceRequest) {
         let waiting = self.context.waiting_readers.clone();
         let mut began = Instant::now();
-        sleep(MIN_PATIENCE).await;
-        let stored_rows = self.context.stored_rows(self.recipe.definition.table);
-        if stored_rows <= FEW_ROWS {
-            return std::future::pending().await;
+        let cores = self.context.sums_at_once;
+        let rows = LazyLock::new(|| self.rows_scanned(request));
+        let readers_per_second = self.demand.lock().note_wait(began);
+        let expected_wait = match self.standing() {
+            RollupStanding::Held { versions, .. } => versions.expected_wait(),
+            _ => Duration::ZERO,
+        };
+        let is_quicker = |rows| beats_waiting(rows, expected_wait, readers_per_second, cores);
+        if is_quicker(0) && rows.is_some_and(is_quicker) {
+            return metrics::counter!("silt_rollup_overtaken_reads_total").increment(1);
         }
-        let rows = (stored_rows as f64 * self.share_scanned(request).unwrap_or(1.0)) as u64;
+        let readers = || Arc::strong_count(&waiting) - 1;
+        // In a crowd this is long, so that a stall does not make each reader estimate its scan.
+        sleep(patience(0, readers(), cores)).await;
+        let Some(rows) = *rows else { return std::future::pending().await };
         loop {
-            let readers = Arc::strong_count(&waiting) - 1;
-            if let Some(left) = patience(rows, readers, self.context.sums_at_once).checked_sub(began.elapsed()) {
+            if let Some(left) = patience(rows, readers(), cores).checked_sub(began.elapsed()) {
                 sleep(left + MIN_PATIENCE / 8).await;
                 continue;
             }
@@ -49,6 +64,12 @@ impl Upkeep {
             }
             began = Instant::now();
         }
+    }
+
+    /// `None` if the rollup is to be used whatever a scan would take.
+    fn rows_scanned(&self, request: &SliceRequest) -> Option<u64> {
+        let stored_rows = self.context.stored_rows(self.recipe.definition.table);
+        (stored_rows > FEW_ROWS).then(|| (stored_rows as f64 * self.share_scanned(request).unwrap_or(1.0)) as u64)
     }
 
     /// The share of the cells that lie in the request's window, if the table is sorted so that a scan would skip the rest.
@@ -67,14 +88,34 @@ impl Upkeep {
     }
 }
 
+fn scan_cpu(rows: u64) -> Duration {
+    SCAN_START + Duration::from_nanos(rows.saturating_mul(SCAN_NANOS_PER_ROW))
+}
+
 fn patience(scanned_rows: u64, readers: usize, cores: usize) -> Duration {
-    let scan = SCAN_START + Duration::from_nanos(scanned_rows.saturating_mul(SCAN_NANOS_PER_ROW));
-    MIN_PATIENCE + scan.saturating_mul(readers as u32) / cores as u32
+    MIN_PATIENCE + scan_cpu(scanned_rows).saturating_mul(readers as u32) / cores as u32
+}
+
+/// Whether to scan at once.
+fn beats_waiting(scanned_rows: u64, wait: Duration, readers_per_second: f64, cores: usize) -> bool {
+    let scan = scan_cpu(scanned_rows) / cores as u32;
+    scanned_rows <= SHORT_SCAN_ROWS
+        && SCAN_TRIPS + scan < wait
+        && readers_per_second * scan.as_secs_f64() <= SHORT_SCANS_RATIO
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_few_short_scans_are_made_in_place_of_a_longer_wait() {
+        let ms = Duration::from_millis;
+        assert!(beats_waiting(300_000, ms(20), 5.0, 8));
+        assert!(!beats_waiting(300_000, ms(8), 5.0, 8));
+        assert!(!beats_waiting(40_000_000, ms(200), 1.0, 8));
+        assert!(!beats_waiting(300_000, ms(200), 500.0, 8));
+    }
 
     #[test]
     fn a_few_readers_soon_scan_but_a_crowd_or_a_huge_table_waits() {

@@ -9,7 +9,7 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaVariable};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -17,11 +17,12 @@ use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use metrics::counter;
 use silt_core::{Class, ColumnType};
 use silt_host::Flight;
+use silt_join::{JoinCondition, JoinOutputExec};
 use silt_part::vector::Codes;
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::{from_datafusion, to_datafusion};
@@ -33,7 +34,6 @@ use super::formula::{Frame, FrameFormula, StoredColumn, integers, substitute, tr
 use super::layouts::{KeepLayouts, LayoutCache};
 use super::mask::SelectionMask;
 use super::{Expr, Plan};
-use crate::join_output::{JoinCondition, JoinOutputExec};
 use crate::known_order::KnownOrderExec;
 use crate::leaf::{ScanBlock, ScanExec, ScanSpec};
 
@@ -261,10 +261,14 @@ impl Chain {
         let is_kept = config.get_extension::<KeepLayouts>().is_some_and(|setting| setting.0);
         let layouts = config.get_extension::<LayoutCache>().filter(|_| is_kept);
         let load = |(table, key): (&Arc<Self>, StoredColumn)| {
-            let memory = MemoryConsumer::new("SmallTable").register(context.memory_pool());
+            let memory = silt_join::optional_reservation(context.memory_pool());
             SmallTable::load(table.clone(), key, layouts.clone(), memory)
         };
-        let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(from_datafusion);
+        let tables = try_join_all(self.joins().map(load).collect_vec()).map(|tables| match tables {
+            Ok(tables) => Ok(Some(tables.into())),
+            Err(DataFusionError::ResourcesExhausted(_)) => Ok(None),
+            Err(error) => Err(from_datafusion(error)),
+        });
         RunningChain { tables: Flight::new(tables), chain: Arc::new(self) }
     }
 }
@@ -342,7 +346,8 @@ impl SmallTable {
 /// A chain, and the small tables that its partitions share.
 pub struct RunningChain {
     chain: Arc<Chain>,
-    tables: Flight<Arc<[SmallTable]>>,
+    /// `None` if they do not fit in memory.
+    tables: Flight<Option<Arc<[SmallTable]>>>,
 }
 
 impl RunningChain {
@@ -353,7 +358,30 @@ impl RunningChain {
     /// Waits for the small tables.
     pub fn block_filter(&self) -> impl Future<Output = Result<BlockFilter>> + use<> {
         let chain = self.chain.clone();
-        self.tables.clone().wait().map_ok(|tables| BlockFilter { chain, tables }).map_err(to_datafusion)
+        self.tables.clone().wait().map(|tables| match tables.map_err(to_datafusion)? {
+            Some(tables) => Ok(BlockFilter { chain, tables }),
+            None => Err(DataFusionError::ResourcesExhausted("out of memory in a join".to_owned())),
+        })
+    }
+
+    /// Gives `fused`, unless a small table turns out not to fit in memory. The ordinary operators then run, since they can spill.
+    pub fn or_unfused<T: Send + 'static>(
+        &self,
+        fused: BoxStream<'static, Result<T>>,
+        unfused: impl FnOnce() -> Result<BoxStream<'static, Result<T>>> + Send + 'static,
+    ) -> BoxStream<'static, Result<T>> {
+        if self.chain.joins().next().is_none() {
+            return fused;
+        }
+        let tables = self.tables.clone();
+        let chosen = async move {
+            let (first, rest) = fused.into_future().await;
+            match tables.wait().await.map_err(to_datafusion)? {
+                Some(_) => Ok(futures::stream::iter(first).chain(rest).boxed()),
+                None => unfused(),
+            }
+        };
+        chosen.try_flatten_stream().boxed()
     }
 
     /// Filters the blocks that `read` takes from the scan.

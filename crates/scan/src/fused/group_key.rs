@@ -42,20 +42,28 @@ pub struct KeyColumn {
 }
 
 /// Whether the key numbers the words of a column's bitmap.
-pub fn is_bitmap_word(key: &Expr) -> bool {
+fn is_bitmap_word(key: &Expr) -> bool {
     key.downcast_ref::<ScalarFunctionExpr>().is_some_and(|it| *it.fun() == **BITMAP_WORD && it.args()[0].is::<Column>())
 }
 
+/// The buckets of a column's values within which a key cannot change.
+pub struct KeyStep {
+    pub length: i64,
+    /// Whether the key differs from each bucket to the next, as a day does and a month does not.
+    pub is_exact: bool,
+}
+
 /// For a key that truncates its column. An instant has a step only in UTC, where its days begin at multiples of one.
-pub fn step_of(key: &Expr, ty: ColumnType) -> Option<i64> {
+pub fn step_of(key: &Expr, ty: ColumnType) -> Option<KeyStep> {
+    let exact = |length| Some(KeyStep { length, is_exact: true });
     if is_bitmap_word(key) {
-        return Some(WORD_BITS);
+        return exact(WORD_BITS);
     } else if !matches!(ty, ColumnType::Timestamp | ColumnType::TimestampTz) {
         return None;
     } else if let Some(cast) = key.downcast_ref::<ScalarFunctionExpr>().filter(|call| *call.fun() == **PG_CAST) {
         let is_local = ty == ColumnType::Timestamp || TimeZone::of_session(cast.config_options()).ok()?.is_utc();
         let is_date = is_local && *cast.return_type() == arrow_type(ColumnType::Date) && cast.args()[0].is::<Column>();
-        return is_date.then_some(MICROS_A_DAY);
+        return exact(MICROS_A_DAY).filter(|_| is_date);
     }
     let call = key.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name().starts_with("date_trunc("))?;
     if ty == ColumnType::TimestampTz && !TimeZone::of_session(call.config_options()).ok()?.is_utc() {
@@ -64,10 +72,11 @@ pub fn step_of(key: &Expr, ty: ColumnType) -> Option<i64> {
     let [unit, time] = call.args() else { return None };
     let unit = unit.downcast_ref::<Literal>().filter(|_| time.is::<Column>()).map(Literal::value);
     match &*unit.and_then(ScalarValue::try_as_str)??.to_ascii_lowercase() {
-        "second" => Some(1_000_000),
-        "minute" => Some(60_000_000),
-        "hour" => Some(3_600_000_000),
-        "day" | "week" | "month" | "quarter" | "year" => Some(MICROS_A_DAY),
+        "second" => exact(1_000_000),
+        "minute" => exact(60_000_000),
+        "hour" => exact(3_600_000_000),
+        "day" => exact(MICROS_A_DAY),
+        "week" | "month" | "quarter" | "year" => Some(KeyStep { length: MICROS_A_DAY, is_exact: false }),
         _ => None,
     }
 }

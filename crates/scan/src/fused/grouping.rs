@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::AsArray;
+use datafusion::arrow::array::{AsArray, BooleanArray};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::GroupsAccumulator;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
@@ -14,7 +14,7 @@ use super::accumulator::AggregateKernel;
 use super::chain::Chain;
 use super::filter::CodeFilter;
 use super::formula::{Frame, FrameFormula, StoredColumn};
-use super::group_key::{KeyColumn, is_bitmap_word, step_of};
+use super::group_key::{KeyColumn, step_of};
 use super::plain_term::number_of;
 use super::term::integer_of;
 
@@ -132,9 +132,12 @@ impl Grouping {
         let formula = |expr: &Expr| chain.formula(std::slice::from_ref(expr));
         let all = chain.formula(keys)?;
         let mut sources = Vec::from_iter(all.inputs.iter().map(|&column| KeyColumn { column, step: i64::MAX }));
+        let mut is_one_to_one = true;
         for key in keys {
             let columns = formula(key)?.inputs;
-            let step = if let [column] = columns[..] { step_of(key, column.ty).unwrap_or(1) } else { 1 };
+            let step = if let [column] = columns[..] { step_of(key, column.ty) } else { None };
+            is_one_to_one &= key.is::<Column>() || step.as_ref().is_some_and(|step| step.is_exact);
+            let step = step.map_or(1, |step| step.length);
             // Of two steps for one column, the smaller divides the greater.
             let used = sources.iter_mut().filter(|source| columns.contains(&source.column));
             used.for_each(|source| source.step = source.step.min(step));
@@ -156,7 +159,7 @@ impl Grouping {
             asked: GroupingSpec { keys: keys.to_vec(), aggregates: aggregates.to_vec() },
             keys: all,
             sources,
-            is_one_to_one: keys.iter().all(|key| key.is::<Column>() || is_bitmap_word(key)),
+            is_one_to_one,
             calls,
         })
     }
@@ -182,8 +185,12 @@ impl AggregateCall {
         numbers: &[usize],
         groups: usize,
     ) -> Result<()> {
-        let filter = self.filter.as_ref().map(|(_, predicate)| predicate.evaluate(frame)).transpose()?;
-        let filter = filter.as_ref().map(|filter| filter[0].as_boolean());
-        accumulator.update_batch(&self.arguments.evaluate(frame)?, numbers, filter, groups)
+        let filter = self.passes(frame)?;
+        accumulator.update_batch(&self.arguments.evaluate(frame)?, numbers, filter.as_ref(), groups)
+    }
+
+    /// Which rows pass the call's `FILTER`, if it has one.
+    pub fn passes(&self, frame: &Frame) -> Result<Option<BooleanArray>> {
+        self.filter.as_ref().map(|(_, predicate)| Ok(predicate.evaluate(frame)?[0].as_boolean().clone())).transpose()
     }
 }

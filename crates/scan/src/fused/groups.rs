@@ -5,6 +5,8 @@
 //! a million values gets an array once some tens of thousands of rows have come, and keys that keep outgrowing their
 //! array end up hashed. The first blocks are *deferred* until those rows have come, so that a long scan hashes nothing, and
 //! has all its groups in one array.
+//!
+//! If hashing merges hardly any rows, the final step would only hash them all again. So the next rows are passed on as they are.
 
 use std::sync::Arc;
 
@@ -22,7 +24,7 @@ use super::chain::FilteredBlock;
 use super::group_array::GroupArray;
 use super::group_key::{GroupKey, KeyColumn};
 use super::grouping::Grouping;
-use super::hashed::HashedGroups;
+use super::hashed::{HashedGroups, unmerged};
 use super::partial_states::{BATCH_ROWS, PartialStates};
 use crate::leaf::ARRAY_GROUPS;
 
@@ -35,6 +37,8 @@ const FREE_BUCKETS: usize = 256;
 const FREE_WORDS: usize = 64;
 const MAX_DEFERRED_BYTES: usize = 8 << 20;
 const MAX_DEFERRED_BLOCKS: usize = 128;
+/// After passing on this many rows it tries hashing again, since later rows may repeat more.
+const PASSED_ROWS: usize = 1 << 22;
 
 /// One partition's groups so far.
 pub struct PartialGroups {
@@ -49,6 +53,7 @@ pub struct PartialGroups {
     /// How many rows it has been given, and how many of them have paid for buckets.
     rows: usize,
     rows_spent: usize,
+    rows_to_pass: usize,
     memory: MemoryReservation,
 }
 
@@ -65,33 +70,54 @@ impl PartialGroups {
             deferred_bytes: 0,
             rows: 0,
             rows_spent: 0,
+            rows_to_pass: 0,
             memory,
         })
     }
 
-    /// Aggregates the blocks, and emits partial states. A key may be emitted more than once.
+    /// Aggregates the blocks, and emits partial states. A key may be emitted more than once, and with `may_pass` once for each row.
     pub fn consume(
         self,
         blocks: BoxStream<'static, Result<FilteredBlock>>,
+        may_pass: bool,
         time: Time,
     ) -> impl Stream<Item = Result<PartialStates>> {
-        let flushes = stream::try_unfold((self, blocks.fuse(), time), async |(mut groups, mut blocks, time)| {
-            groups.memory.free();
-            let states = loop {
-                let block = blocks.try_next().await?;
-                let _timer = time.timer();
-                let Some(block) = block else { break groups.flush()? };
-                groups.add_or_defer(block)?;
-                if groups.is_full() {
-                    break groups.flush()?;
-                } else if !groups.done.is_empty() {
-                    break std::mem::take(&mut groups.done);
-                }
-            };
-            let is_over = states.is_empty() && blocks.is_done();
-            Result::<_>::Ok((!is_over).then(|| (stream::iter(states).map(Ok), (groups, blocks, time))))
-        });
+        let flushes =
+            stream::try_unfold((self, blocks.fuse(), time), move |(mut groups, mut blocks, time)| async move {
+                groups.memory.free();
+                let states = loop {
+                    let block = blocks.try_next().await?;
+                    let _timer = time.timer();
+                    let Some(block) = block else { break groups.flush()? };
+                    if groups.rows_to_pass > 0 {
+                        break groups.pass_on(block)?;
+                    }
+                    groups.add_or_defer(block)?;
+                    if may_pass
+                        && groups.array.is_none()
+                        && groups.hashed.as_ref().is_some_and(HashedGroups::merges_little)
+                    {
+                        groups.rows_to_pass = PASSED_ROWS;
+                        break groups.flush()?;
+                    } else if groups.is_full() {
+                        break groups.flush()?;
+                    } else if !groups.done.is_empty() {
+                        break std::mem::take(&mut groups.done);
+                    }
+                };
+                let is_over = states.is_empty() && blocks.is_done();
+                Result::<_>::Ok((!is_over).then(|| (stream::iter(states).map(Ok), (groups, blocks, time))))
+            });
         flushes.try_flatten()
+    }
+
+    fn pass_on(&mut self, block: FilteredBlock) -> Result<Vec<PartialStates>> {
+        self.rows_to_pass = self.rows_to_pass.saturating_sub(block.count());
+        let states = block.frames().map(|frame| {
+            let batch = RecordBatch::try_new(self.schema.clone(), unmerged(&self.grouping, &frame?)?)?;
+            Ok(PartialStates::of_batch(batch, false))
+        });
+        states.collect()
     }
 
     fn add_or_defer(&mut self, block: FilteredBlock) -> Result<()> {

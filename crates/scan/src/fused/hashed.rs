@@ -20,6 +20,8 @@ use super::known_keys::KnownKeys;
 
 /// No group has a number as high as this.
 const UNHASHED: u32 = 1 << 31;
+/// If nine in ten of this many rows are groups of their own, there are over a million keys.
+const TRIAL_ROWS: usize = 1 << 18;
 
 pub struct HashedGroups {
     grouping: Arc<Grouping>,
@@ -27,6 +29,8 @@ pub struct HashedGroups {
     keys: Option<Box<dyn GroupValues>>,
     accumulators: Vec<Box<dyn GroupsAccumulator>>,
     pub groups: usize,
+    /// How many rows and partial groups it has been given.
+    rows: usize,
     /// The group of each of the latest rows.
     numbers: Vec<usize>,
     /// It is made for the first block, if the keys suit it.
@@ -39,10 +43,11 @@ impl HashedGroups {
         let keys = Arc::new(schema.project(&(0..grouping.keys.expressions().len()).collect_vec())?);
         let keys = (!keys.fields().is_empty()).then(|| new_group_values(keys, &GroupOrdering::None)).transpose()?;
         let accumulators = grouping.calls.iter().map(|call| call.function.create_groups_accumulator()).try_collect()?;
-        Ok(Self { grouping, keys, accumulators, groups: 0, numbers: Vec::new(), known_keys: OnceCell::new() })
+        Ok(Self { grouping, keys, accumulators, groups: 0, rows: 0, numbers: Vec::new(), known_keys: OnceCell::new() })
     }
 
     pub fn add(&mut self, block: FilteredBlock) -> Result<()> {
+        self.rows += block.count();
         self.known_keys.get_or_init(|| KnownKeys::new(&self.grouping.keys.inputs, &block.vectors));
         for frame in block.frames() {
             let frame = frame?;
@@ -54,8 +59,13 @@ impl HashedGroups {
         Ok(())
     }
 
+    pub fn merges_little(&self) -> bool {
+        self.rows >= TRIAL_ROWS && self.groups > self.rows / 10 * 9
+    }
+
     /// Takes keys and partial states.
     pub fn merge(&mut self, groups: &RecordBatch) -> Result<()> {
+        self.rows += groups.num_rows();
         let (keys, states) = groups.columns().split_at(self.grouping.keys.expressions().len());
         self.number(keys, groups.num_rows())?;
         let functions = self.grouping.calls.iter().map(|call| &call.function);
@@ -112,6 +122,16 @@ impl HashedGroups {
         let known = self.known_keys.get().into_iter().flatten().map(KnownKeys::size_bytes);
         self.keys.iter().map(|keys| keys.size()).chain(known).chain(self.accumulators.iter().map(|it| it.size())).sum()
     }
+}
+
+/// The keys and the partial states of a frame, in which each row is a group of its own.
+pub fn unmerged(grouping: &Grouping, frame: &Frame) -> Result<Vec<ArrayRef>> {
+    let mut columns = grouping.keys.evaluate(frame)?;
+    for call in &grouping.calls {
+        let (filter, arguments) = (call.passes(frame)?, call.arguments.evaluate(frame)?);
+        columns.extend(call.function.create_groups_accumulator()?.convert_to_state(&arguments, filter.as_ref())?);
+    }
+    Ok(columns)
 }
 
 /// Gives each accumulator its own columns of `states`.

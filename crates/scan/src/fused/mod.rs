@@ -66,6 +66,7 @@ use datafusion::physical_plan::{
 };
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+pub use silt_join::Plan;
 use silt_sql::batch_rows::MAX_BATCH_ROWS;
 use silt_sql::plan_walk::Walk;
 use silt_sql::scratch::note_batch;
@@ -86,8 +87,6 @@ pub use self::reuse::{Reuse, SummaryCache};
 pub use self::stream_input::{read_once, read_once_in_order};
 use self::top_k::TopK;
 
-/// A physical plan.
-pub type Plan = Arc<dyn ExecutionPlan>;
 type Expr = Arc<dyn PhysicalExpr>;
 
 /// A hash table of fewer groups stays in the processor's cache, and is left alone.
@@ -215,12 +214,17 @@ impl FusedExec {
     pub fn partial_states(
         &self,
         partition: usize,
-        context: &TaskContext,
+        context: &Arc<TaskContext>,
     ) -> Option<Result<BoxStream<'static, Result<PartialStates>>>> {
         let Some((running, FusedOutput::Groups(grouping))) = self.running(context) else { return None };
         let metrics = BaselineMetrics::new(&self.metrics, partition);
-        let states = self.aggregate(running, grouping, partition, context, metrics.elapsed_compute().clone());
-        Some(states.map(|states| states.inspect_ok(move |it| metrics.record_output(it.num_rows())).boxed()))
+        // Such a reader would have to merge the rows that were passed on, and has only one thread for it.
+        let states = self.aggregate(running, grouping, partition, context, false, metrics.elapsed_compute().clone());
+        let states = states.map(|states| states.inspect_ok(move |it| metrics.record_output(it.num_rows())).boxed());
+        let (operators, context) = (self.operators.clone(), context.clone());
+        let unfused =
+            move || Ok(operators.execute(partition, context)?.map_ok(|it| PartialStates::of_batch(it, false)).boxed());
+        Some(states.map(|states| running.or_unfused(states, unfused)))
     }
 
     fn running(&self, context: &TaskContext) -> &Option<(RunningChain, FusedOutput)> {
@@ -235,6 +239,7 @@ impl FusedExec {
         grouping: &Arc<Grouping>,
         partition: usize,
         context: &TaskContext,
+        may_pass: bool,
         time: Time,
     ) -> Result<BoxStream<'static, Result<PartialStates>>> {
         let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
@@ -242,7 +247,7 @@ impl FusedExec {
             return Ok(reusing.groups(partition, running, self.schema(), memory, time));
         }
         let groups = PartialGroups::new(grouping.clone(), self.schema(), memory)?;
-        Ok(groups.consume(running.blocks(move |scan| scan.any_blocks(partition)), time).boxed())
+        Ok(groups.consume(running.blocks(move |scan| scan.any_blocks(partition)), may_pass, time).boxed())
     }
 }
 
@@ -290,15 +295,20 @@ impl ExecutionPlan for FusedExec {
             FusedOutput::TopK(outputs, top_k) => {
                 let rows = widened(top_k.clone().frames(running, partition), outputs.clone(), schema.clone(), time);
                 let rows = Box::pin(RecordBatchStreamAdapter::new(schema.clone(), rows));
-                stream_input::run_on(&self.operators, rows, context)?.boxed()
+                stream_input::run_on(&self.operators, rows, context.clone())?.boxed()
             }
             FusedOutput::Groups(grouping) => {
-                let states = self.aggregate(running, grouping, partition, &context, time)?;
+                let states = self.aggregate(running, grouping, partition, &context, true, time)?;
                 states.map_ok(|states| stream::iter(states.into_batches())).try_flatten().boxed()
             }
         };
+        let batches =
+            batches.inspect_ok(if matches!(output, FusedOutput::Groups(_)) { note_groups } else { note_batch });
         let batches = batches.map_ok(move |batch| stream::iter(shortened(batch, batch_rows))).try_flatten();
-        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches.map_ok(move |batch| batch.record_output(&metrics)))))
+        let batches = batches.map_ok(move |batch| batch.record_output(&metrics)).boxed();
+        let operators = self.operators.clone();
+        let batches = running.or_unfused(batches, move || Ok(operators.execute(partition, context)?.boxed()));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches)))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {
@@ -314,9 +324,15 @@ impl ExecutionPlan for FusedExec {
     }
 }
 
+/// Tells the query how wide some partial groups are, but for the lists that their aggregates have collected. Those are as long in batches
+/// of any size, and to start again for them would read a whole table a few rows at a time.
+fn note_groups(groups: &RecordBatch) {
+    let others = Vec::from_iter((0..groups.num_columns()).filter(|&index| !groups.column(index).data_type().is_list()));
+    note_batch(&groups.project(&others).expect("it has these columns"));
+}
+
 /// Divides a batch if its query has found its rows to be wide.
 fn shortened(batch: RecordBatch, batch_rows: usize) -> impl Iterator<Item = Result<RecordBatch>> {
-    note_batch(&batch);
     let rows = batch.num_rows();
     let step = if batch_rows < MAX_BATCH_ROWS { batch_rows } else { rows.max(1) };
     (0..rows).step_by(step).map(move |start| Ok(batch.slice(start, step.min(rows - start))))

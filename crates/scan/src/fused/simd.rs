@@ -47,16 +47,13 @@ fn pack_by_eights<C: Code>(codes: &[[C; 64]], words: &[u64], out: &mut [u32]) ->
         }
         let places = &mut out[packed..packed + PACKING_SLACK];
         let mut next = 0;
-        for (byte, eight) in word.to_le_bytes().into_iter().zip(codes.as_chunks::<8>().0) {
-            let mut wide = [0; 8];
-            for (wide, code) in wide.iter_mut().zip(eight) {
-                *wide = code.wide() as u32;
-            }
+        for eighth in 0..8 {
+            let byte = (word >> (8 * eighth)) as u8;
+            let wide = widened(&codes.as_chunks().0[eighth]);
             let (order, places) = (&SET_BITS[usize::from(byte)], &mut places[next % 64..][..8]);
-            // SAFETY: each of the three has eight integers of 32 bits, and need not be aligned.
+            // SAFETY: each of the two has eight integers of 32 bits, and need not be aligned.
             unsafe {
-                let [wide, order] =
-                    [_mm256_loadu_si256(wide.as_ptr().cast()), _mm256_loadu_si256(order.as_ptr().cast())];
+                let order = _mm256_loadu_si256(order.as_ptr().cast());
                 _mm256_storeu_si256(places.as_mut_ptr().cast(), _mm256_permutevar8x32_epi32(wide, order));
             }
             next += byte.count_ones() as usize;
@@ -64,6 +61,25 @@ fn pack_by_eights<C: Code>(codes: &[[C; 64]], words: &[u64], out: &mut [u32]) ->
         packed += next;
     }
     packed
+}
+
+/// The low 32 bits of each code. Left to itself, the compiler moves narrow codes one at a time.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+#[inline]
+fn widened<C: Code>(codes: &[C; 8]) -> std::arch::x86_64::__m256i {
+    use std::arch::x86_64::{
+        _mm_loadl_epi64, _mm_loadu_si128, _mm256_cvtepu8_epi32, _mm256_cvtepu16_epi32, _mm256_loadu_si256,
+    };
+    // SAFETY: each load is of the bytes of eight codes, and need not be aligned.
+    unsafe {
+        match size_of::<C>() {
+            1 => _mm256_cvtepu8_epi32(_mm_loadl_epi64(codes.as_ptr().cast())),
+            2 => _mm256_cvtepu16_epi32(_mm_loadu_si128(codes.as_ptr().cast())),
+            4 => _mm256_loadu_si256(codes.as_ptr().cast()),
+            _ => _mm256_loadu_si256(codes.map(|code| code.wide() as u32).as_ptr().cast()),
+        }
+    }
 }
 
 /// For each byte, the numbers of its set bits.
@@ -105,17 +121,24 @@ pub fn bits_by_product(bytes: [u8; 16]) -> u16 {
 mod tests {
     use super::*;
 
+    fn check_packing<C: Code>(rows: &[(u64, bool)]) {
+        let (codes, wanted): (Vec<_>, Vec<_>) =
+            rows.iter().map(|&(code, is_wanted)| (C::narrow(code), is_wanted)).unzip();
+        let word = |bits: &[bool]| bits.iter().rev().fold(0, |word, &bit| word << 1 | u64::from(bit));
+        let words = Vec::from_iter(wanted.chunks(64).map(word));
+        let expected = Vec::from_iter(codes.iter().zip(&wanted).filter(|row| *row.1).map(|row| row.0.wide() as u32));
+        for pack in [pack, pack_singly] {
+            let mut out = vec![0; expected.len() + PACKING_SLACK];
+            pack(&codes, &words, &mut out);
+            assert_eq!(out[..expected.len()], expected);
+        }
+    }
+
     proptest::proptest! {
         #[test]
         fn every_processor_packs_the_same_codes(rows: Vec<(u64, bool)>, repeats in 1..5_usize) {
-            let (codes, wanted): (Vec<_>, Vec<_>) = rows.repeat(repeats).into_iter().unzip();
-            let word = |bits: &[bool]| bits.iter().rev().fold(0, |word, &bit| word << 1 | u64::from(bit));
-            let words = Vec::from_iter(wanted.chunks(64).map(word));
-            let expected = Vec::from_iter(codes.iter().zip(&wanted).filter(|row| *row.1).map(|row| *row.0 as u32));
-            for pack in [pack, pack_singly] {
-                let mut out = vec![0; expected.len() + PACKING_SLACK];
-                pack(&codes, &words, &mut out);
-                proptest::prop_assert_eq!(&out[..expected.len()], &expected);
+            for check in [check_packing::<u8>, check_packing::<u16>, check_packing::<u32>, check_packing::<u64>] {
+                check(&rows.repeat(repeats));
             }
         }
     }

@@ -52,6 +52,12 @@ impl PlannedBlock {
         condition.must_hold(&|column| self.zone_map(column, spec))
     }
 
+    /// The caller must [count](ReadContext::count_hits) the block if it uses it.
+    pub(super) fn if_in_memory(&self, spec: &ScanSpec, context: &ReadContext) -> Option<ScanBlock> {
+        let vectors = context.vectors_in_memory(&self.id, &spec.columns)?;
+        Some(ScanBlock { id: self.id.clone(), vectors, live: self.live.clone() })
+    }
+
     pub fn zone_map(&self, column: ColumnId, spec: &ScanSpec) -> Option<ZoneMap<'_>> {
         zone_map(spec, self.id.footer.as_ref()?, self.id.block, column)
     }

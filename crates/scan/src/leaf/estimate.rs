@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use silt_core::Result;
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
+use silt_sql::functions::numeric::NUMERIC_DIV;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 
 use super::parallelism::Parallelism;
@@ -29,13 +30,18 @@ const SUMMED_PARTITION_ROWS: u64 = 1 << 21;
 const ROWS_PER_GROUP: u64 = 512;
 const MAX_PARTITION_ROWS: u64 = 1 << 23;
 const FEW_GROUPS: u64 = 1 << 14;
+/// Beside keys that make this many groups, a computed key is taken to have so many values.
+const MULTIPLIED_GROUPS: u64 = 1 << 12;
+const COMPUTED_VALUES: u64 = 32;
 /// Up to this many groups are kept in an array, if their keys allow.
 pub const ARRAY_GROUPS: u64 = 1 << 22;
 
 /// What parts of a plan add to the cost of a row, where a plain sum costs one.
 const JOIN_COST: u64 = 2;
 const LONG_VALUE_COST: u64 = 8;
-/// This is for a window, or an aggregate that must hash its rows.
+/// This is for a plan that divides exact numbers in each row, or has an aggregate that is no sum of codes.
+const ARITHMETIC_COST: u64 = 6;
+/// This is for a window, or an aggregate that must hash or keep its rows.
 const HASHING_COST: u64 = 24;
 /// Expressions cost one for every few of their nodes, beyond those that a simple query has.
 const NODES_PER_COST: u64 = 8;
@@ -52,7 +58,7 @@ pub struct Estimate {
     /// Whether the rows scanned are a fair measure of the work. They are not for a cross join, a recursive query or a
     /// generated series.
     is_complete: bool,
-    /// Whether some aggregate is sure to use hash tables, however few its groups.
+    /// Whether some aggregate is sure to use hash tables or to keep all its rows, however few its groups.
     is_hashed: bool,
     /// The rows of the scan that leads to the most work, and the cost of each, where a plain sum costs one.
     costliest_rows: u64,
@@ -65,11 +71,13 @@ impl Estimate {
         let mut scans = Vec::new();
         let mut aggregates = Vec::new();
         let mut is_complete = true;
+        let mut is_dear = false;
         let (mut joins, mut windows, mut nodes) = (0_u64, 0, 0_u64);
         let visited = plan.apply(|node| {
             joins += u64::from(matches!(node, LogicalPlan::Join(_)));
             windows += u64::from(matches!(node, LogicalPlan::Window(_)));
             nodes += expression_nodes(node)?;
+            is_dear = is_dear || has_dear_arithmetic(node)?;
             match node {
                 LogicalPlan::TableScan(scan) => {
                     match source_as_provider(&scan.source).ok().and_then(SiltTable::from_provider) {
@@ -99,9 +107,17 @@ impl Estimate {
             tables().zip(&specs).any(|(table, spec)| spec.rows_visited() >= LONG_VALUES && table.has_long_values(name))
         };
         let groups = aggregates.iter().map(|aggregate| groups_of(aggregate, tables(), is_long)).max().unwrap_or(0);
-        let is_hashed = aggregates.iter().any(|aggregate| is_hashed(aggregate, is_long));
+        // A computed key, such as a day, may multiply groups that are many already until hardly any rows share one.
+        let has_more_groups = groups >= MULTIPLIED_GROUPS
+            && aggregates
+                .iter()
+                .any(|it| has_computed_key(it) && groups_of(it, tables(), is_long) >= MULTIPLIED_GROUPS);
+        let groups =
+            if has_more_groups { groups.saturating_mul(COMPUTED_VALUES).min(ARRAY_GROUPS).max(groups) } else { groups };
+        let is_hashed = has_more_groups || aggregates.iter().any(|aggregate| is_hashed(aggregate, is_long));
 
         let plan_cost = joins.saturating_sub(1) * JOIN_COST
+            + u64::from(is_dear) * ARITHMETIC_COST
             + nodes.saturating_sub(FREE_NODES) / NODES_PER_COST
             + (windows.min(1) + u64::from(is_hashed || groups > ARRAY_GROUPS)) * HASHING_COST;
         let work = scans.iter().zip(&specs).map(|((table, scan), spec)| {
@@ -189,10 +205,46 @@ fn expression_nodes(operator: &LogicalPlan) -> datafusion::common::Result<u64> {
     Ok(nodes)
 }
 
+fn has_dear_arithmetic(operator: &LogicalPlan) -> datafusion::common::Result<bool> {
+    let input = match operator {
+        LogicalPlan::Aggregate(totals) if totals.schema.fields().iter().any(|it| it.data_type().is_floating()) => {
+            return Ok(!is_grouped(&totals.input));
+        }
+        LogicalPlan::Aggregate(totals) => &totals.input,
+        LogicalPlan::Filter(filter) => &filter.input,
+        LogicalPlan::Projection(projection) => &projection.input,
+        _ => return Ok(false),
+    };
+    let is_dear = |expr: &Expr| {
+        Ok(match expr {
+            Expr::ScalarFunction(call) => call.name() == NUMERIC_DIV.name(),
+            Expr::AggregateFunction(call) => {
+                ["stddev", "var", "approx"].iter().any(|it| call.func.name().starts_with(it))
+            }
+            _ => false,
+        })
+    };
+    let search =
+        |root: &Expr| Ok(if root.exists(is_dear)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
+    Ok(!is_grouped(input) && operator.apply_exprs(search)? == TreeNodeRecursion::Stop)
+}
+
+/// Whether a plan's rows are an aggregate's groups, which are usually few.
+fn is_grouped(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Aggregate(_)) || matches!(plan.inputs()[..], [input] if is_grouped(input))
+}
+
+fn has_computed_key(aggregate: &Aggregate) -> bool {
+    aggregate.group_expr.iter().any(|key| match key.clone().unalias() {
+        Expr::ScalarFunction(call) => call.func != *BITMAP_WORD,
+        other => matches!(other, Expr::Cast(_)),
+    })
+}
+
 fn is_hashed(aggregate: &Aggregate, is_long: impl Fn(&str) -> bool) -> bool {
     aggregate.group_expr.iter().chain(&aggregate.aggr_expr).any(|expr| match expr.clone().unalias() {
         Expr::Column(key) => is_long(&key.name),
-        Expr::AggregateFunction(call) => call.params.distinct,
+        Expr::AggregateFunction(call) => call.params.distinct || matches!(call.func.name(), "array_agg" | "median"),
         other => matches!(other, Expr::GroupingSet(_)),
     })
 }

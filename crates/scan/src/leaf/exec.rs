@@ -25,6 +25,7 @@ use silt_host::Flight;
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 use silt_sql::scratch::note_batch;
+use silt_sql::yielding::yield_periodically;
 
 use super::blocks::{self, BlocksByPartition, PlannedBlock, ScanBlock};
 use super::counters::ScanCounters;
@@ -32,7 +33,6 @@ use super::read_ahead;
 use super::spec::{PartSlice, ScanSpec};
 use super::stealing::{self, Shares};
 use crate::reader::{ReadContext, ReadPriority, TableReader};
-use crate::yielding::yield_periodically;
 
 type BlockStream = BoxStream<'static, Result<ScanBlock>>;
 
@@ -127,16 +127,26 @@ impl ScanExec {
 
     /// As [`Self::blocks`], for an operator to which it does not matter which partition has a block.
     pub fn any_blocks(&self, partition: usize) -> BlockStream {
-        let Some(shares) = self.shares.clone().filter(|_| !self.spec.is_lookup()) else {
-            return self.blocks(partition);
-        };
+        let read = self.share_reader(partition);
+        self.plan_blocks().map_ok(read).try_flatten_stream().boxed()
+    }
+
+    /// The second half of [`Self::any_blocks`], for an operator that reads only some blocks. All its partitions must give the same.
+    pub fn read_any(&self, planned: BlocksByPartition, partition: usize) -> BlockStream {
+        self.share_reader(partition)(planned)
+    }
+
+    fn share_reader(&self, partition: usize) -> impl FnOnce(BlocksByPartition) -> BlockStream + use<> {
+        let shares = self.shares.clone().filter(|_| !self.spec.is_lookup());
         let (spec, context) = (self.spec.clone(), self.shared.get_or_init(|| self.start()).context.clone());
         let watched = self.watcher();
-        let read = move |planned: BlocksByPartition| {
+        move |planned| {
+            let Some(shares) = shares else {
+                return watched(read_ahead::read(spec, context, planned[partition].clone()));
+            };
             let shares = shares.get_or_init(|| Arc::new(Shares::new(planned.iter().map(Vec::len)))).clone();
             watched(stealing::read(spec, context, planned, shares, partition))
-        };
-        self.plan_blocks().map_ok(read).try_flatten_stream().boxed()
+        }
     }
 
     /// Decides which blocks each partition has to read. It is the first half of [`Self::blocks`], for an operator that

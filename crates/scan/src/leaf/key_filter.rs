@@ -77,7 +77,7 @@ impl KeyFilter {
             (bits, SCATTER, u64::BITS - bits.ilog2())
         };
         let mut filter = Self { min, max, factor, shift, bits: Bytes::new(), keys: 0, has_null };
-        let mut bytes = vec![0_u8; bits.div_ceil(8) as usize];
+        let mut bytes = vec![0_u8; bits.div_ceil(32) as usize * size_of::<u32>()];
         for key in keys() {
             let bit = filter.bit_of(key.abs_diff(min));
             let byte = &mut bytes[(bit / 8) as usize];
@@ -122,11 +122,28 @@ impl KeyFilter {
         bits.get((bit / 8) as usize).map_or(0, |byte| u64::from(byte >> (bit % 8) & 1))
     }
 
+    /// Whether [`keep_by_gathering`] can test keys between these bounds.
+    #[cfg(target_arch = "x86_64")]
+    fn can_gather(&self, min: i64, max: i64) -> bool {
+        let is_near = |key: i64| key.abs_diff(self.min) < 1 << 30;
+        let is_exact = (self.factor, self.shift) == (1, 0) && self.bits.len().is_multiple_of(size_of::<u32>());
+        is_exact
+            && is_near(min)
+            && is_near(max)
+            && is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("popcnt")
+    }
+
     /// Returns those of the `wanted` rows whose keys may be in the filter. The vector may be longer than the mask.
     pub(super) fn keep(&self, vector: &Vector, wanted: &BooleanBuffer) -> BooleanBuffer {
         let bits = &self.bits[..];
         let has_bytes = |bytes: &[u8]| self.has(bits, hash_of(bytes).wrapping_sub(self.min) as u64);
         let kept = match vector.values() {
+            #[cfg(target_arch = "x86_64")]
+            Values::Ints { min, max, offsets, .. } if self.can_gather(*min, *max) => {
+                // SAFETY: the processor has just said that it has those instructions.
+                unsafe { keep_by_gathering(offsets, wanted, min.wrapping_sub(self.min) as u32, bits) }
+            }
             Values::Ints { min, offsets, .. } => {
                 let base = min.wrapping_sub(self.min) as u64;
                 keep_codes(offsets, wanted, |offset| self.has(bits, base.wrapping_add(offset)))
@@ -153,18 +170,70 @@ fn keep_codes(offsets: &Codes, wanted: &BooleanBuffer, has: impl Fn(u64) -> u64)
     let mut words = wanted.bit_chunks().iter_padded().collect_vec();
     with_codes!(offsets, codes => {
         for (word, codes) in words.iter_mut().zip(codes.chunks(64)) {
-            if word.count_ones() > 24 {
-                *word &= codes.iter().rev().fold(0, |bits, code| bits << 1 | has(code.wide()));
-                continue;
-            }
-            let mut left = std::mem::take(word);
-            while left != 0 {
-                *word |= has(codes[left.trailing_zeros() as usize].wide()) << left.trailing_zeros();
-                left &= left - 1;
-            }
+            *word = match word.count_ones() {
+                ..=24 => keep_singly(*word, codes, &has),
+                _ => *word & codes.iter().rev().fold(0, |bits, code| bits << 1 | has(code.wide())),
+            };
         }
     });
     BooleanBuffer::new(words.into(), 0, wanted.len())
+}
+
+/// The same for up to 64 rows, of which only those in `wanted` are looked at.
+#[inline(always)]
+fn keep_singly<C: Code>(mut wanted: u64, codes: &[C], has: impl Fn(u64) -> u64) -> u64 {
+    let mut kept = 0;
+    while wanted != 0 {
+        kept |= has(codes[wanted.trailing_zeros() as usize].wide()) << wanted.trailing_zeros();
+        wanted &= wanted - 1;
+    }
+    kept
+}
+
+/// As [`keep_codes`], but eight rows at a time. A row is kept if `bits` has the bit `base + code`, which wraps in 32 bits.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,popcnt")]
+fn keep_by_gathering(offsets: &Codes, wanted: &BooleanBuffer, base: u32, bits: &[u8]) -> BooleanBuffer {
+    let has = |code: u64| {
+        let bit = base.wrapping_add(code as u32);
+        bits.get(bit as usize / 8).map_or(0, |byte| u64::from(byte >> (bit % 8) & 1))
+    };
+    let mut words = wanted.bit_chunks().iter_padded().collect_vec();
+    with_codes!(offsets, codes => {
+        for (word, codes) in words.iter_mut().zip(codes.chunks(64)) {
+            *word = match codes.as_array() {
+                Some(codes) if word.count_ones() > 6 => *word & gather_bits(codes, base, bits),
+                _ => keep_singly(*word, codes, has),
+            };
+        }
+    });
+    BooleanBuffer::new(words.into(), 0, wanted.len())
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+#[inline]
+fn gather_bits<C: Code>(codes: &[C; 64], base: u32, bits: &[u8]) -> u64 {
+    use std::arch::x86_64::*;
+    let word_count = _mm256_set1_epi32(i32::try_from(bits.len() / size_of::<u32>()).unwrap_or(i32::MAX));
+    let mut found = [0; 8];
+    for (found, eight) in found.iter_mut().zip(codes.as_chunks::<8>().0) {
+        let mut wide = [0; 8];
+        for (wide, code) in wide.iter_mut().zip(eight) {
+            *wide = code.wide() as u32;
+        }
+        // SAFETY: it has eight integers of 32 bits, and need not be aligned.
+        let wide = unsafe { _mm256_loadu_si256(wide.as_ptr().cast()) };
+        let places = _mm256_add_epi32(wide, _mm256_set1_epi32(base.cast_signed()));
+        let indexes = _mm256_srli_epi32::<5>(places);
+        let is_within = _mm256_cmpgt_epi32(word_count, indexes);
+        let zeros = _mm256_setzero_si256();
+        // SAFETY: no index is negative, and only those of whole words of `bits` are read.
+        let words = unsafe { _mm256_mask_i32gather_epi32::<4>(zeros, bits.as_ptr().cast(), indexes, is_within) };
+        let in_sign_bits = _mm256_sllv_epi32(words, _mm256_andnot_si256(places, _mm256_set1_epi32(31)));
+        *found = _mm256_movemask_ps(_mm256_castsi256_ps(in_sign_bits)) as u8;
+    }
+    u64::from_le_bytes(found)
 }
 
 impl fmt::Debug for KeyFilter {
@@ -182,6 +251,22 @@ mod tests {
     fn key() -> impl Strategy<Value = Option<i64>> {
         let key = prop_oneof![20 => -40..40_i64, 1 => Just(i64::MIN), 1 => Just(i64::MAX), 1 => any::<i64>()];
         prop::option::weighted(0.9, key)
+    }
+
+    #[test]
+    fn close_keys_are_exact_whatever_the_width_and_the_range_of_a_blocks_codes() {
+        let keys = (1000..1100).filter(|key| key % 3 > 0).collect_vec();
+        let filter = KeyFilter::of(&[keys.clone().into()]);
+        // The last few would seem to be in the filter if only their low 32 bits were looked at.
+        for far_key in [1001, 990, 1200, -9000, 70_000, -(1 << 29), 1 << 29, 1000 + (1 << 32), 1000 - (1 << 32)] {
+            let rows = (0..300).map(|row| if row % 50 == 7 { far_key } else { 995 + row % 140 }).collect_vec();
+            let vector = Vector::from_datums(Class::Int, rows.iter().copied().map(Datum::Int));
+            for step in [1, 2, 20] {
+                let kept = filter.keep(&vector, &BooleanBuffer::collect_bool(300, |row| row % step == 0));
+                let expected = BooleanBuffer::collect_bool(300, |row| row % step == 0 && keys.contains(&rows[row]));
+                assert_eq!(kept, expected, "{far_key}, {step}");
+            }
+        }
     }
 
     proptest! {

@@ -96,6 +96,14 @@ impl BatchesAhead {
     /// Gives back the last batch's reservation, tops the window up, and takes its first batch.
     fn next_batch(&mut self) -> Option<PendingBlocks> {
         self.consuming = None;
+        // A warm scan needs no window, and looks for each vector only once.
+        if self.batches.is_empty()
+            && let Some(block) = self.rest.front()?.if_in_memory(&self.spec, &self.context)
+        {
+            self.rest.pop_front();
+            self.context.count_hits(&block.id, &self.spec.columns);
+            return Some(ready(Ok(vec![block])).boxed());
+        }
         while self.batches.len() < self.max_batches
             && let Some(batch) = self.start_batch()
         {

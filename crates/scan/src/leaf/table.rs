@@ -131,6 +131,12 @@ impl SiltTable {
         self.table.schema.column_named(name).is_some_and(|column| self.table.schema.key == [column.id])
     }
 
+    /// Whether the table's files are sorted by this column first, so that a range of its values lies in few blocks.
+    pub fn is_sorted_by(&self, name: &str) -> bool {
+        let schema = &self.table.schema;
+        schema.column_named(name).is_some_and(|column| schema.order_by.first() == Some(&column.id))
+    }
+
     /// Whether the column is of text, bytes or UUIDs that seem long. Such values cost far more to read and to hash than
     /// short ones, and are usually many.
     pub fn has_long_values(&self, name: &str) -> bool {

@@ -43,6 +43,10 @@ impl CachedParts {
         self.0.lock().contains_key(&part)
     }
 
+    pub fn all(&self) -> hashbrown::HashSet<PartId> {
+        self.0.lock().keys().copied().collect()
+    }
+
     /// Forgets and returns the retired parts that nobody has read since the last sweep.
     pub fn sweep(&self, catalog: &Catalog) -> HashSet<PartId> {
         let mut cached_parts = self.0.lock();

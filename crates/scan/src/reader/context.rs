@@ -229,7 +229,9 @@ impl ReadContext {
 
     pub fn count_hits(&self, block: &BlockId, columns: &[Column]) {
         note_progress();
-        self.counters.cache_hits.add(written(std::slice::from_ref(block), columns).count());
+        let hits = written(std::slice::from_ref(block), columns).count();
+        self.counters.cache_hits.add(hits);
+        count_look_ups(hits, 0);
     }
 
     /// Returns a file's footer, or `None` for a chunk.
@@ -339,20 +341,23 @@ impl ReadContext {
         self.chunk_vectors(ids, &self.counters.cache_misses).await.map(drop)
     }
 
-    async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<CacheEntry>> {
-        let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
+    async fn file_vectors(&self, mut ids: Vec<VectorId>, missed: Count) -> Result<Vec<CacheEntry>> {
+        let mut keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         if let Some(entries) = keys.iter().map(|key| self.reader.0.cache.get(key)).collect() {
             return Ok(entries);
         }
+        let wanted = ids.len();
+        ids.extend(self.companions_of(&ids));
+        keys.extend(ids[wanted..].iter().map(|id| self.vector_key(id)));
         let _permit = self.reserve_vectors(&ids).await?;
         let this = self.clone();
         let fetch = async move |absent: Vec<PartCacheKey>| {
-            missed.add(absent.len());
             // `absent` is a subsequence of the keys, so one pass finds the vector that each stands for.
             let mut absent_keys = absent.iter().copied().peekable();
             let mut missing = Vec::with_capacity(absent.len());
-            for id in ids {
+            for (index, id) in ids.into_iter().enumerate() {
                 if absent_keys.next_if_eq(&this.vector_key(&id)).is_some() {
+                    missed.add(usize::from(index < wanted));
                     missing.push(id);
                 }
             }
@@ -361,7 +366,9 @@ impl ReadContext {
             let lenders = ids.iter().map(|(block, _)| this.lenders_of_vectors(block)).collect();
             waiting_for(|| parts, this.read_or_borrow(&absent, lenders, this.decode_from_store(ids))).await
         };
-        self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
+        let mut entries = self.reader.0.cache.get_or_fetch_many(&keys, fetch).await?;
+        entries.truncate(wanted);
+        Ok(entries)
     }
 
     /// There are none for a small file that came whole with its footer, since decoding it is quicker than any call.

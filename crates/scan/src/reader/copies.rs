@@ -57,15 +57,20 @@ impl TableReader {
         });
     }
 
-    /// A file's copy is on the node that owns its first block.
+    /// A file's copy is on the node that owns its first block. A new group takes a while to make its own, so the older ones are asked too.
     async fn read_copy(&self, part: &Part, extents: Vec<Extent>) -> Option<Vec<Bytes>> {
         if let Some(own) = self.copies().filter(|copies| copies.contains(&extents[0].object)) {
             return own.read(&extents).await;
         }
-        let holder = self.0.find_holder.get()?(part, 0)?;
         let request = ReadCopy(extents);
-        let pieces = self.0.rpc.call(&holder.rpc, &request, COPY_TIMEOUT).await.ok()??;
-        pieces.iter().map(|piece| piece.len() as u64).eq(request.0.iter().map(Extent::size_bytes)).then_some(pieces)
+        for holder in self.0.find_lenders.get()?(part, 0) {
+            if let Ok(Some(pieces)) = self.0.rpc.call(&holder.rpc, &request, COPY_TIMEOUT).await
+                && pieces.iter().map(|piece| piece.len() as u64).eq(request.0.iter().map(Extent::size_bytes))
+            {
+                return Some(pieces);
+            }
+        }
+        None
     }
 }
 

@@ -25,6 +25,8 @@ use super::entry::{CacheEntry, CacheItem, PartCacheKey};
 use super::parts::Part;
 
 const INTERVAL: Duration = Duration::from_millis(25);
+/// A larger pool waits longer between rounds, so that it calls the delta no more often than this many nodes would.
+const NODES_PER_INTERVAL: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// A value is followed for this long after a query last lacked some of it.
 const INTEREST_LASTS: Duration = Duration::from_secs(5);
@@ -103,7 +105,8 @@ impl TableReader {
         loop {
             followed.began.notified().await;
             while !followed.values.lock().is_empty() {
-                sleep(INTERVAL).await;
+                let nodes = self.pool(&self.latest_catalog()).members().count();
+                sleep(INTERVAL * nodes.div_ceil(NODES_PER_INTERVAL).max(1) as u32).await;
                 if memory::is_full() || timeout(TIMEOUT, self.follow_once()).await.is_err() {
                     followed.values.lock().clear();
                 }

@@ -23,7 +23,7 @@
 //!
 //! Three more steer the cache: [`cached_parts`] evicts retired parts, [`probation`] evicts blocks that only one look-up
 //! has read, and [`usage`] records which columns this node has just scanned. For cache warming, [`recorder`] adds to the
-//! heat map, and [`preload`] fetches entries that no query has asked for yet.
+//! heat map, and [`preload`] fetches entries that no query has asked for yet. So does [`widening`], while the store throttles.
 
 mod cached_parts;
 mod context;
@@ -53,6 +53,7 @@ mod strips;
 mod tails;
 mod tombstones;
 mod usage;
+mod widening;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -100,6 +101,7 @@ use self::sequels::Sequels;
 use self::strips::BlocksReadBack;
 pub use self::tombstones::{LiveMask, TombstonePrefix};
 pub use self::usage::{ColumnUsage, TableUse};
+use self::widening::FindHotVectors;
 
 const MAX_FOOTER_PREFETCHES: usize = 32;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -138,6 +140,7 @@ struct ReaderState {
     footer_prefetches: Arc<Semaphore>,
     find_holder: OnceLock<FindHolder>,
     find_lenders: OnceLock<FindLenders>,
+    find_hot_vectors: OnceLock<FindHotVectors>,
     reads_from_holders: Semaphore,
     pins: Pins,
     usage: ColumnUsage,
@@ -189,6 +192,7 @@ impl TableReader {
             footer_prefetches: Arc::new(Semaphore::new(MAX_FOOTER_PREFETCHES)),
             find_holder: OnceLock::new(),
             find_lenders: OnceLock::new(),
+            find_hot_vectors: OnceLock::new(),
             reads_from_holders: Semaphore::new(MAX_READS_FROM_HOLDERS),
             pins: Pins::default(),
             usage: ColumnUsage::default(),
@@ -290,6 +294,11 @@ impl TableReader {
     /// Whether this node has read the part, and has not yet found it retired.
     pub fn has_read(&self, part: PartId) -> bool {
         self.0.cached_parts.contains(part)
+    }
+
+    /// All the parts that it [has read](Self::has_read).
+    pub(crate) fn parts_read(&self) -> hashbrown::HashSet<PartId> {
+        self.0.cached_parts.all()
     }
 
     pub fn random(&self) -> &Random {

@@ -81,6 +81,11 @@ impl ReadContext {
         Ok(())
     }
 
+    /// Moves this vector from the disk into memory, if that has room to spare.
+    pub(crate) async fn read_back(&self, id: &VectorId) {
+        self.reader.0.cache.read_back(self.vector_key(id)).await;
+    }
+
     /// Copies those of these vectors of files that are not cached from a peer.
     pub(crate) async fn copy_vectors(
         &self,

@@ -61,6 +61,11 @@ impl HotTable {
         tables
     }
 
+    /// One table, if it has been scanned.
+    pub fn of(Pool { catalog, heat, .. }: Pool<'_>, table: TableId) -> Option<Self> {
+        Some(Self::new(catalog, catalog.tables.get(&table)?, heat.tables.get(&table)?.clone()))
+    }
+
     /// A table of which nothing is hot.
     pub fn cold(catalog: &Catalog, table: TableId) -> Option<Self> {
         Some(Self::new(catalog, catalog.tables.get(&table)?, Arc::default()))

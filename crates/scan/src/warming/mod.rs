@@ -38,6 +38,7 @@ use crate::reader::{BlockId, Part, PartView, ReadPriority, ReadSnapshot, TableRe
 
 const PARTS_AT_ONCE: usize = 16;
 const NEW_RUNS_AT_ONCE: usize = 8;
+const READS_BACK_AT_ONCE: usize = 4;
 /// The tombstones of this many parts, or the rows of this many chunks, are asked of the delta together.
 const PARTS_PER_CALL: usize = 32;
 /// Tables share a snapshot to spare the log, but only for this long, because it holds back the horizon.
@@ -67,6 +68,8 @@ pub trait Holders: Sync {
     fn of(&self, part: &Part, block: u32) -> Vec<Arc<Member>>;
     /// The running node that keeps the block's second copy on its disk, if no other has one in memory.
     fn on_disk(&self, part: &Part, block: u32) -> Option<Arc<Member>>;
+    /// Whether this node is to be that one.
+    fn includes_this_disk(&self, part: &Part, block: u32) -> bool;
     /// All the pool's nodes that are running.
     fn everyone(&self) -> Vec<Arc<Member>>;
 }
@@ -91,6 +94,7 @@ pub struct Loader {
 
 impl Loader {
     pub fn new(reader: TableReader, node: NodeName, random: Random, settings: WarmingSettings) -> Self {
+        reader.widen_misses_to(plan::hot_vectors);
         Self { reader, node, random, settings, working_set_bytes: AtomicU64::new(0), share_bytes: AtomicU64::new(0) }
     }
 
@@ -105,11 +109,7 @@ impl Loader {
         let catalog = self.reader.latest_catalog();
         let fetcher = Fetcher::new(self, holders, self.reader.paced_context(catalog.horizon));
         let tables = HotTable::all(self.reader.pool(&catalog));
-        let mut files = Vec::new();
-        for table in &tables {
-            files.extend(files_of(&catalog, table).filter_map(|(id, file)| HotFile::new(table, id, file, holders)));
-        }
-        files.sort_by_key(|file| Reverse(file.heat));
+        let files = hot_files(&catalog, &tables, holders);
         fetcher.context.touch(files.iter().filter(|file| !file.own_blocks.is_empty()).map(|file| &*file.part));
         let make_room = |size_bytes| {
             if when_full == WhenFull::EvictOthers && !self.reader.has_room_for(size_bytes) {
@@ -134,6 +134,19 @@ impl Loader {
         let share_bytes: u64 = share.iter().map(|(file, vectors)| self.reader.cached_bytes(&file.part, vectors)).sum();
         metrics::gauge!("silt_cache_share_bytes").set(share_bytes as f64);
         metrics::gauge!("silt_cache_working_set_bytes").set(self.working_set_bytes() as f64);
+        Ok(())
+    }
+
+    /// Moves what the disk has of this node's share into free memory, the hottest first.
+    pub async fn read_back(&self, holders: &dyn Holders) -> Result<()> {
+        let catalog = self.reader.latest_catalog();
+        let fetcher = Fetcher::new(self, holders, self.reader.paced_context(catalog.horizon));
+        let tables = HotTable::all(self.reader.pool(&catalog));
+        for file in hot_files(&catalog, &tables, holders) {
+            let blocks = self.hot_blocks(&fetcher, &file).await?.unwrap_or_default();
+            let reads = blocks.iter().flat_map(|it| &it.vectors).map(|id| fetcher.context.read_back(id)).collect_vec();
+            stream::iter(reads).buffer_unordered(READS_BACK_AT_ONCE).collect::<()>().await;
+        }
         Ok(())
     }
 
@@ -189,7 +202,10 @@ impl Loader {
             let columns = hot.of_part(hot.sort_column().and_then(|column| view.stats(column)))?.columns;
             let part = view.to_part().filter(|part| part.live_rows() > 0)?;
             let mut blocks = 0..part.rows.div_ceil(BLOCK_ROWS);
-            let block = blocks.find(|&block| !is_big || holders.includes_this_node(&part, block))?;
+            // Without its tombstones, a second copy would need the store after all.
+            let is_on_disk = |block| matches!(part.id, PartId::File(_)) && holders.includes_this_disk(&part, block);
+            let block =
+                blocks.find(|&block| !is_big || holders.includes_this_node(&part, block) || is_on_disk(block))?;
             Some((Arc::new(part), block, columns))
         };
         let own = view.parts().filter_map(own_part).collect_vec();
@@ -262,6 +278,16 @@ impl Loader {
             pieces.map(|(run, lender)| async move { fetcher.new_run(run, lender.as_deref(), extra_time).await });
         stream::iter(loads.collect_vec()).buffer_unordered(NEW_RUNS_AT_ONCE).try_collect().await
     }
+}
+
+/// The hottest comes first.
+fn hot_files<'a>(catalog: &Catalog, tables: &'a [HotTable], holders: &dyn Holders) -> Vec<HotFile<'a>> {
+    let mut files = Vec::new();
+    for table in tables {
+        files.extend(files_of(catalog, table).filter_map(|(id, file)| HotFile::new(table, id, file, holders)));
+    }
+    files.sort_by_key(|file| Reverse(file.heat));
+    files
 }
 
 fn files_of<'a>(catalog: &'a Catalog, hot: &'a HotTable) -> impl Iterator<Item = (TabletId, &'a Arc<File>)> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use silt_core::TabletId;
-use silt_core::catalog::File;
+use silt_core::catalog::{File, Pool};
 use silt_host::Random;
 use silt_part::BLOCK_ROWS;
 
@@ -75,6 +75,18 @@ impl<'a> HotFile<'a> {
         };
         self.own_blocks.iter().filter_map(hot_block).collect()
     }
+}
+
+/// The hot vectors of these blocks, which are of files of one table.
+pub(super) fn hot_vectors(pool: Pool<'_>, blocks: &[&BlockId]) -> Vec<VectorId> {
+    let tablet = blocks.first().and_then(|block| pool.catalog.tablets.get(&block.part.tablet));
+    let Some(table) = tablet.and_then(|tablet| HotTable::of(pool, tablet.table)) else { return Vec::new() };
+    let of_block = |&id: &&BlockId| {
+        let (hot, footer) = (table.of_block(id)?, id.footer.as_ref()?);
+        let written = hot.columns.iter().filter(|column| footer.layout.column_type(column.id).is_some());
+        Some(written.map(|column| (id.clone(), column.id)).collect_vec())
+    };
+    blocks.iter().filter_map(of_block).flatten().collect()
 }
 
 /// The runs that are not cached, among the hottest blocks that fit in `budget_bytes` together with those that are.

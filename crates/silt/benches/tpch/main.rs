@@ -18,7 +18,7 @@ use datafusion::prelude::{SessionConfig, SessionContext};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 type Rows = Vec<Vec<String>>;
 

@@ -55,6 +55,8 @@ pub struct ReadingOptions {
     /// How a date such as 04.03.2026 is meant: dmy, mdy or ymd [default: an ambiguous date is refused]
     #[arg(long, value_name = "ORDER", value_parser = date_order)]
     pub date_order: Option<DateOrder>,
+    // Off by default, because rounding can merge two keys or reorder two versions. It gains the loading of files whose
+    // keys are finer than their column. Turn it on if they are known to stay distinct. See journal/one-reader-for-files.md.
     /// Round a key or a version to fit its column, though one row may then wrongly replace another
     #[arg(long)]
     pub round_keys: bool,

@@ -26,6 +26,8 @@ pub struct RestoreCommand {
     /// Use the lost cluster's own store, which the new cluster takes over
     #[arg(long)]
     in_place: bool,
+    // Off by default, because it gives up acknowledged writes for good. It gains a running cluster. Turn it on only once
+    // the log's disks are known to be gone. See journal/restore-in-place.md.
     /// With --in-place: give up whatever was written after the last checkpoint. Without this, nothing is changed
     #[arg(long)]
     accept_loss: bool,

@@ -31,8 +31,8 @@ pub struct Up {
     #[arg(long, env = "SILT_QUERY_NODES", value_name = "N", value_parser = count(MOST_QUERY_NODES))]
     query_nodes: Option<u16>,
     // Off by default. In one run, with about a core for each node, it went from 2 nodes to 6 in 17 s, and a load of 8
-    // clients went from 21 to 40 queries a second as it grew (journal/look-ups.md). No reason for the default is
-    // recorded, but on one machine more nodes add no cores, and it has not been run on separate machines
+    // clients went from 21 to 40 queries a second as it grew (journal/look-ups.md). It is off
+    // because on one machine more nodes add no cores, and it has not been run on separate machines
     // (journal/nodes-come-and-go.md). Turn it on if the load varies and each node has only a part of the cores, by
     // `engine.threads`.
     /// Add and remove query nodes as queries queue for cores, within these bounds; or off [default: off]
@@ -42,7 +42,7 @@ pub struct Up {
     #[arg(long, env = "SILT_DELTA_NODES", value_name = "N", value_parser = count(MOST_DELTA_NODES))]
     delta_nodes: Option<u16>,
     // Off by default. It lets the loss of a zone be tried, and gains nothing else on one machine, where it costs a third
-    // delta node (journal/zones.md).
+    // delta node (journal/zones.md). Turn it on to rehearse that loss.
     /// Deal the nodes among this many zones, with at least one delta node in each [default: none]
     #[arg(long, env = "SILT_ZONES", value_name = "N", value_parser = count(LOG_NODES))]
     zones: Option<u16>,

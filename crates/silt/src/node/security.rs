@@ -13,7 +13,7 @@ use silt_postgres::{ClientSecurity, ClientTls};
 pub struct SecurityOptions {
     // Off by default. It gains encryption, and keeps strangers off the RPC port, which is not a gain that was measured.
     // It costs about 6% more CPU on query nodes, 20% more on log nodes and 3 ms for an acknowledgment
-    // (journal/security.md). No reason for the default is recorded, but it needs certificates to be made first, and
+    // (journal/security.md). It is off because it needs certificates to be made first, and
     // without it a node keeps to loopback. Turn it on for a cluster of several machines, or on a machine whose other
     // users are not trusted (docs/security.md).
     /// A folder made by `silt certs`. Nodes then accept only each other, over TLS, and offer TLS to clients

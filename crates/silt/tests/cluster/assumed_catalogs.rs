@@ -1,6 +1,6 @@
 //! Blind writes on a busy node take no snapshot, and still mean what they would with one.
 
-use crate::harness::{Cluster, rows};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, rows};
 use crate::races::race;
 use crate::wire::{Wire, message, query, show};
 
@@ -27,7 +27,7 @@ async fn while_busy(cluster: &Cluster, work: impl AsyncFn(&mut Wire)) {
 
 #[tokio::test]
 async fn blind_transactions_that_arrive_whole_take_no_snapshot() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::with(&[NO_QUERY_HISTORY]).await;
     let client = cluster.client(1).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY)").await;
     while_busy(&cluster, async |wire| {

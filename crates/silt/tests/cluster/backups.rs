@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use crate::damage::files_in;
 use crate::feed::{after_more, number, send, under_stream, whole_in, whole_through};
-use crate::harness::{Cluster, check, eventually, rows, try_rows};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, check, eventually, rows, try_rows};
 use crate::load::HURRIED;
 
 const STILL: &str =
@@ -113,7 +113,7 @@ async fn a_backup_that_is_killed_leaves_the_last_good_and_goes_on() {
 async fn a_damaged_or_partial_backup_is_refused_and_the_object_is_named() {
     let folder = tempfile::tempdir().unwrap();
     let place = folder.path().to_str().unwrap();
-    let old = Cluster::start().await;
+    let old = Cluster::with(&[NO_QUERY_HISTORY]).await;
     let client = old.client(0).await;
     for sql in [STILL, "CHECKPOINT", "UPDATE still SET digest = '' WHERE n < 100"] {
         rows(&client, sql).await;
@@ -166,7 +166,7 @@ async fn log_nodes_restore_a_backup_once_however_often_they_start() {
 
 #[tokio::test]
 async fn a_check_names_a_damaged_file_of_a_cluster_and_no_backup_takes_it() {
-    let (cluster, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (cluster, folder) = (Cluster::with(&[NO_QUERY_HISTORY]).await, tempfile::tempdir().unwrap());
     let (client, store) = (cluster.client(0).await, cluster.dir.join("store"));
     rows(&client, STILL).await;
     rows(&client, "CHECKPOINT").await;

@@ -24,9 +24,10 @@ async fn every_worker_joins_the_same_rows_of_a_limit() {
         rows(&client, &format!("SET silt.distribute = {mode}")).await;
         // The order in which rows reach the tasks is a race, so the plan is looked at too.
         let plan = rows(&client, &format!("EXPLAIN {sql}")).await;
-        assert!(plan.iter().any(|line| line.contains("NetworkBroadcastExec")), "{plan:#?}");
-        let is_repeated = |pair: &[String]| pair[0].contains("fetch=") && pair[1].contains("NetworkBroadcastExec");
-        assert!(!plan.windows(2).any(is_repeated), "{plan:#?}");
+        assert!(plan.iter().any(|line| line.contains("NetworkShuffleExec: output_partitions=1,")), "{plan:#?}");
+        // A broadcast is such a shuffle, with a projection above it.
+        let is_repeated = |lines: &[String]| lines[0].contains("fetch=") && lines[2].contains("NetworkShuffleExec");
+        assert!(!plan.windows(3).any(is_repeated), "{plan:#?}");
         for _ in 0..5 {
             assert_eq!(rows(&client, sql).await, ["20000"]);
         }

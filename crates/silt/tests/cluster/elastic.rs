@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, NO_RENEWALS, eventually, rows, try_rows};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, NO_RENEWALS, eventually, rows, try_rows};
 use crate::scans::fill;
 
 const ROWS: u32 = 6000;
@@ -79,7 +79,7 @@ async fn running(cluster: &Cluster, role: &str) -> Vec<String> {
 
 #[tokio::test]
 async fn twenty_four_query_nodes_move_no_tablet_and_upload_nothing() {
-    let cluster = cluster_with(&[NO_RENEWALS]).await;
+    let cluster = cluster_with(&[NO_QUERY_HISTORY, NO_RENEWALS]).await;
     let client = cluster.client(0).await;
     let (placement, before) = (rows(&client, PLACEMENT).await, once_quiet(&cluster).await);
     under_load(&cluster, false, async {
@@ -147,7 +147,7 @@ async fn the_autoscaler_keeps_the_last_node_that_serves() {
 
 #[tokio::test]
 async fn delta_nodes_are_added_lost_and_retired() {
-    let cluster = cluster_with(&["--set=fold.lost_after=5s"]).await;
+    let cluster = cluster_with(&[NO_QUERY_HISTORY, "--set=fold.lost_after=5s"]).await;
     let client = cluster.client(0).await;
     under_load(&cluster, true, async {
         cluster.silt(&["up", "--delta-nodes=4"]).await;
@@ -172,7 +172,7 @@ async fn delta_nodes_are_added_lost_and_retired() {
 /// The new replicas are built from a checkpoint that is later than the snapshot, and cannot answer for it.
 #[tokio::test]
 async fn an_open_snapshot_outlasts_the_move_of_both_replicas() {
-    let cluster = cluster_with(&["--delta-nodes=4", NO_RENEWALS]).await;
+    let cluster = cluster_with(&[NO_QUERY_HISTORY, "--delta-nodes=4", NO_RENEWALS]).await;
     let (client, old) = (cluster.client(0).await, cluster.client(1).await);
     let expected = rows(&client, EVERYTHING).await;
     rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM silt.nodes").await;
@@ -192,7 +192,7 @@ async fn an_open_snapshot_outlasts_the_move_of_both_replicas() {
 
 #[tokio::test]
 async fn a_rolling_restart_moves_nothing() {
-    let cluster = cluster_with(&["--delta-nodes=3"]).await;
+    let cluster = cluster_with(&[NO_QUERY_HISTORY, "--delta-nodes=3"]).await;
     let client = cluster.client(0).await;
     let (placement, leader) = (rows(&client, PLACEMENT).await, cluster.leader().await);
     under_load(&cluster, true, async {
@@ -210,7 +210,8 @@ async fn a_rolling_restart_moves_nothing() {
 #[tokio::test]
 async fn many_busy_tables_share_objects_and_idle_ones_cost_nothing() {
     const TABLES: usize = 300;
-    let cluster = Cluster::with(&["--store=emulator", "--set=fold.checkpoint_interval=1s", NO_RENEWALS]).await;
+    let cluster =
+        Cluster::with(&[NO_QUERY_HISTORY, "--store=emulator", "--set=fold.checkpoint_interval=1s", NO_RENEWALS]).await;
     let client = cluster.client(0).await;
     // A node checks its store as it starts.
     let requests_to_start = cluster.metric("query-1", "silt_store_requests_total").await;

@@ -8,9 +8,9 @@ use silt_part::index::IndexReader;
 
 use crate::damage::files_in;
 use crate::feed::under_stream;
-use crate::harness::{Cluster, Node, check, eventually, rows, rows_with_retry};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, Node, check, eventually, rows, rows_with_retry};
 
-/// It sorts last, so it is also a bound of its file.
+/// It sorts last, so it is also a bound of its file. The history of queries would keep it, in the text of a slow statement.
 const VICTIM: &str = "zz-victim";
 const QUICK: &str = "--set=history.retention=6s,fold.checkpoint_interval=700ms,fold.horizon_lag=500ms,\
                      fold.gc_interval=500ms,fold.sweep_interval=2s";
@@ -52,7 +52,7 @@ fn traces_in(store: &Path) -> BTreeSet<String> {
 
 #[tokio::test]
 async fn an_erased_row_leaves_no_trace_even_in_a_restored_cluster() {
-    let (old, backup) = (Cluster::with(&[QUICK]).await, tempfile::tempdir().unwrap());
+    let (old, backup) = (Cluster::with(&[NO_QUERY_HISTORY, QUICK]).await, tempfile::tempdir().unwrap());
     let (client, place) = (old.client(0).await, backup.path().to_str().unwrap());
     for sql in [
         "CREATE TABLE players (name TEXT PRIMARY KEY, email TEXT); CREATE TABLE quiet (k INT PRIMARY KEY, v TEXT)",
@@ -65,7 +65,7 @@ async fn an_erased_row_leaves_no_trace_even_in_a_restored_cluster() {
     }
     old.silt(&["backup", "--to", place]).await;
     old.silt(&["down", "--now"]).await;
-    let cluster = old.prepare_another(&[QUICK]).await;
+    let cluster = old.prepare_another(&[NO_QUERY_HISTORY, QUICK]).await;
     check(&cluster.try_with_options(&["restore", "--from", place]).await, true, "Silt is up");
 
     let (client, store) = (cluster.client(1).await, cluster.dir.join("store"));
@@ -108,7 +108,7 @@ fn nodes_with(text: &str, nodes: &[Node]) -> BTreeSet<String> {
 #[tokio::test]
 async fn an_erased_row_leaves_the_disks_of_an_idle_cluster_and_of_nodes_that_were_away() {
     const BYSTANDER: &str = "yy-bystander";
-    let cluster = Cluster::with(&["--set=cache.scrub_interval=2s"]).await;
+    let cluster = Cluster::with(&[NO_QUERY_HISTORY, "--set=cache.scrub_interval=2s"]).await;
     let (clients, nodes) = ([cluster.client(0).await, cluster.client(1).await], cluster.status().await.nodes);
     for (table, name) in [("players", VICTIM), ("others", BYSTANDER)] {
         rows(&clients[0], &format!("CREATE TABLE {table} (name TEXT PRIMARY KEY)")).await;

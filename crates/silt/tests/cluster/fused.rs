@@ -210,7 +210,7 @@ async fn random_queries_agree_with_the_ordinary_operators() {
 
 #[tokio::test]
 async fn groups_that_outgrow_their_memory_are_passed_on_and_spilled() {
-    let cluster = Cluster::with(&["--set=engine.memory_bytes=64000000", "--set=engine.threads=2"]).await;
+    let cluster = Cluster::with(&["--set=engine.memory_bytes=42666667", "--set=engine.threads=2"]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE pairs (id INT PRIMARY KEY, k INT)").await;
     rows(&client, "INSERT INTO pairs SELECT g, g % 700000 FROM generate_series(0, 1399999) g").await;

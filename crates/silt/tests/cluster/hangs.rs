@@ -260,17 +260,16 @@ async fn idle_cursors_give_up_the_budget_that_another_query_keeps_asking_for() {
     let (cluster, client) = with_table(&options, 100_000).await;
     let join = "SELECT a.k, b.k FROM t a JOIN t b ON a.k % 1000 = b.k % 1000";
     let mut readers = Vec::new();
-    let refusal = loop {
+    while cluster.metric("query-1", "silt_join_spills_total").await == 0.0 {
         let reader = cluster.client(0).await;
-        match reader.batch_execute(&format!("BEGIN; DECLARE c CURSOR FOR {join}; FETCH 1 FROM c")).await {
-            Ok(()) => readers.push(reader),
-            Err(error) => break error,
-        }
+        open_cursor(&reader, join).await;
+        readers.push(reader);
         assert!(readers.len() < 100);
-    };
-    assert_eq!(refusal.code().unwrap().code(), "53000");
-    let larger = "SELECT count(*), max(a.w || b.w) FROM t a JOIN t b ON a.k = b.k + 1";
+    }
+    // It cannot spill.
+    let larger = "SELECT length(string_agg(repeat(md5(k::text), 3), '')) FROM t";
+    assert_eq!(error_code(&client, larger).await, "53000");
     let answer = eventually("the cursors to make room", async || try_rows(&client, larger).await.ok()).await;
-    assert_eq!(answer, ["99999|w9w8"]);
+    assert_eq!(answer, ["9600000"]);
     assert_eq!(error_code(&readers[0], "FETCH ALL FROM c").await, "53000");
 }

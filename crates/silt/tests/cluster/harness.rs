@@ -32,6 +32,8 @@ pub const SILT: &str = env!("CARGO_BIN_EXE_silt");
 pub const PATIENCE: Duration = Duration::from_secs(120);
 /// The leader renews its lease in the bucket even while the cluster is idle. This is for tests that count all other requests.
 pub const NO_RENEWALS: &str = "--set=fold.lease_interval=1h";
+/// The history of queries is a table, which nodes write by themselves. This is for tests that count tablets, objects or writes exactly.
+pub const NO_QUERY_HISTORY: &str = "--set=query_history.retention=0s";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -154,7 +156,7 @@ impl Cluster {
 
     /// A command that is not given the cluster's folder.
     pub async fn try_silt_elsewhere(&self, arguments: &[&str]) -> Output {
-        let mut command = silt_command();
+        let mut command = Command::new(SILT);
         command.args(arguments).envs(self.variables.clone()).kill_on_drop(true);
         let output = timeout(PATIENCE, command.stdin(Stdio::null()).output()).await;
         output.unwrap_or_else(|_| panic!("silt {arguments:?} did not return")).unwrap()
@@ -312,13 +314,6 @@ fn claim_one_of(mut first_ports: impl Iterator<Item = u16>) -> Option<(u16, TcpL
         let own = [0..99, 230..260, 500..600].into_iter().flatten();
         (!own.map(|offset| port + offset).any(taken)).then_some((port, claim))
     })
-}
-
-/// The nodes that it starts write only what their clients do, so that a test can count tables, objects and log entries.
-pub fn silt_command() -> Command {
-    let mut command = Command::new(SILT);
-    command.env("SILT_NO_QUERY_HISTORY", "1");
-    command
 }
 
 pub fn url(port: u16) -> String {

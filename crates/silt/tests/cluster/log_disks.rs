@@ -6,7 +6,7 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 
 use crate::damage::{BadSyncs, Damage, OldCopy, SmallDisk, files_in, wait_until_stopped};
-use crate::harness::{Cluster, error_code, eventually, get, rows_with_retry, silt_command};
+use crate::harness::{Cluster, SILT, error_code, eventually, get, rows_with_retry};
 use crate::load::{HURRIED, Load};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
@@ -154,7 +154,7 @@ async fn a_dead_leader_is_replaced_at_a_new_address_under_load() {
     load.goes_on().await;
 
     let [rpc, http] = [50, 51].map(|offset| format!("127.0.0.1:{}", cluster.port + offset));
-    let mut command = silt_command();
+    let mut command = tokio::process::Command::new(SILT);
     command.args(["node", "--role=log", "--name", dead, "--listen", &rpc, "--http-listen", &http]);
     command.arg("--join").arg(cluster.node(second).await.rpc).args(HURRIED);
     command.arg("--data-dir").arg(cluster.dir.join("replacement")).arg("--store").arg(cluster.dir.join("store"));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, NO_RENEWALS, eventually, rows};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, NO_RENEWALS, eventually, rows};
 use crate::scans::NO_TOP_UPS;
 
 const ROWS: i64 = 200_000;
@@ -17,6 +17,7 @@ const COLUMNS: &str = "k::bigint AS k, (k * 2654435761 % 1000003)::int AS a, \
 /// A cluster with one table, in one large file that no query node has read.
 async fn with_a_folded_table(top_ups: &str) -> (Cluster, Client) {
     let cluster = Cluster::with(&[
+        NO_QUERY_HISTORY,
         "--store=emulator",
         "--calm",
         "--query-nodes=3",
@@ -107,9 +108,15 @@ async fn a_cold_lookup_waits_for_the_store_once_and_reads_little() {
 async fn a_lookup_takes_scanned_columns_from_the_holder_of_its_block() {
     // With this many rows and no warming, each block is cached only by the node that scanned it.
     const ROWS: i64 = 2_200_000;
-    let cluster =
-        Cluster::with(&["--store=emulator", "--query-nodes=4", "--set=fold.max_tablets=1", NO_TOP_UPS, NO_RENEWALS])
-            .await;
+    let cluster = Cluster::with(&[
+        NO_QUERY_HISTORY,
+        "--store=emulator",
+        "--query-nodes=4",
+        "--set=fold.max_tablets=1",
+        NO_TOP_UPS,
+        NO_RENEWALS,
+    ])
+    .await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, a BIGINT) WITH (tablets = 1)").await;
     rows(
@@ -209,4 +216,23 @@ async fn once_many_small_tables_are_read_the_first_scan_of_another_needs_no_stor
     for table in 20..30 {
         scan(&cluster.client(table % 3).await, table).await;
     }
+}
+
+#[tokio::test]
+async fn a_new_group_reads_the_copies_of_the_oldest() {
+    let (cluster, client) = with_a_folded_table("--set=rosters.group_nodes=4").await;
+    rows(&client, "SET silt.reuse_aggregates = off").await;
+    let mut keys = (0..).map(|turn| turn * 17_000 % ROWS);
+    eventually("the copy, and a working set by which to form groups", async || {
+        look_up(&client, &[keys.next().unwrap()]).await;
+        rows(&client, "SELECT sum(a) FROM t WHERE a % 3 > 0").await;
+        let is_copied = sum_of(&cluster, "silt_cache_copy_bytes").await > 2e6;
+        (is_copied && cluster.metric("query-1", "silt_cache_working_set_bytes").await > 0.0).then_some(())
+    })
+    .await;
+
+    cluster.faults(r#"{"outage": true}"#).await;
+    cluster.scale(5).await;
+    assert_eq!(rows(&client, "SELECT count(DISTINCT replica_group) FROM silt.nodes").await, ["2"]);
+    look_up(&cluster.client(4).await, &[123_456]).await;
 }

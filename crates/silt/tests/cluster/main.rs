@@ -29,6 +29,7 @@ mod durability;
 mod elastic;
 mod entry_cost;
 mod erasure;
+mod everyday;
 mod exact_values;
 mod explain;
 mod exports;

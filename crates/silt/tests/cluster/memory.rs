@@ -10,11 +10,11 @@ const SLACK_MIB: u64 = 128;
 
 /// A cluster whose queries may each hold [`QUERY_MIB`] on a node. It has a fact table `g` and a dimension `dim`.
 async fn star_schema(query_nodes: usize) -> (Cluster, Client) {
-    let memory = format!("--set=engine.memory_bytes={}", (2 * QUERY_MIB) << 20);
+    let memory = format!("--set=engine.memory_bytes={}", (QUERY_MIB << 20) / 3 * 4);
     let nodes = format!("--query-nodes={query_nodes}");
     let mut cluster = Cluster::prepare(&[&nodes, &memory, "--set=engine.threads=4"]).await;
     // Otherwise one query would be given the memory that an earlier one freed, and its own growth would not show.
-    cluster.set_variable("MIMALLOC_PURGE_DELAY", "0");
+    cluster.set_variable("_RJEM_MALLOC_CONF", "dirty_decay_ms:0");
     cluster.up().await;
     let client = cluster.client(0).await;
     for statement in [
@@ -71,7 +71,7 @@ async fn a_star_join_builds_on_its_dimensions_and_is_bounded_even_if_it_does_not
     rows(&client, "SET silt.join_sides = worst").await;
     assert_eq!(scanned_tables().await, ["g", "dim", "dim", "dim", "dim", "dim"]);
     assert_eq!(within_memory(&cluster, &client, &star_join(6)).await, "a name of over 12 bytes 0|80000");
-    assert_eq!(within_memory(&cluster, &client, &star_join(30)).await, "53200");
+    assert_eq!(within_memory(&cluster, &client, &star_join(30)).await, "a name of over 12 bytes 0|80000");
 }
 
 #[tokio::test]
@@ -81,14 +81,12 @@ async fn every_operator_stays_within_the_limit_or_fails() {
     let texts = &format!("(SELECT i, (i || repeat('x', 200))::text AS t FROM {numbers}) texts");
     let window = |call: &str, from: &str| format!("SELECT max(length(w::text)) FROM (SELECT {call} w FROM {from}) q");
     let too_large = [
-        format!("SELECT max(i + j) FROM {numbers} JOIN generate_series(1, 100000000) t(j) ON i = j"),
-        format!("SELECT max(i + j) FROM {numbers}, generate_series(1, 100000000) t(j)"),
         format!("SELECT array_agg(t) FROM {texts}"),
         format!("SELECT string_agg(t, ',') FROM {texts}"),
         format!("SELECT array_agg(t) FROM {texts} GROUP BY i % 10"),
         format!("SELECT string_agg(t, ',') FROM {texts} GROUP BY i % 1000"),
         window("sum(i) OVER ()", numbers),
-        window("lag(t) OVER ()", texts),
+        window("lag(t, 2000) OVER ()", texts),
         window("lead(t, 90000000) OVER ()", texts),
         window("array_agg(i) OVER (ORDER BY i)", "generate_series(1, 100000::bigint) s(i)"),
         window("array_agg(i) OVER ()", "generate_series(1, 20000::bigint) s(i)"),
@@ -103,12 +101,21 @@ async fn every_operator_stays_within_the_limit_or_fails() {
         assert_eq!(within_memory(&cluster, &client, &sql).await, "53200", "{sql}");
     }
 
+    // Joins spill.
+    let [left, right] = ["s(i)", "t(j)"].map(|alias| format!("generate_series(1, 20000000::bigint) {alias}"));
+    let joined = format!("SELECT max(i + j) FROM {left} JOIN {right} ON i = j");
+    assert_eq!(within_memory(&cluster, &client, &joined).await, "40000000");
+    assert_eq!(within_memory(&cluster, &client, &format!("SELECT i + j > 1 FROM {left}, {right} LIMIT 1")).await, "t");
+
     // A long limit spills, and wide results come in short batches.
     let texts = "(SELECT (i || repeat('x', 200))::text AS t FROM generate_series(1000000, 1999999) s(i)) texts";
     let limited = format!("SELECT left(max(t), 8) FROM (SELECT t FROM {texts} ORDER BY t LIMIT 900000) q");
     assert_eq!(within_memory(&cluster, &client, &limited).await, "1899999x");
     let wide = "SELECT sum(length(repeat(i::text, 4000))) FROM generate_series(100000, 149999) s(i)";
     assert_eq!(within_memory(&cluster, &client, wide).await, "1200000000");
+
+    // Unlike the distant `lag` above, this one holds only the texts that it reads.
+    assert_eq!(within_memory(&cluster, &client, &window("lag(t) OVER ()", texts)).await, "207");
 
     // A window holds only a few of its partitions at a time. These cross the edges of batches.
     let sums = "SELECT i / 3 AS part, sum(i) OVER (PARTITION BY i / 3) AS total FROM generate_series(0, 2999999) s(i)";
@@ -122,19 +129,61 @@ async fn every_operator_stays_within_the_limit_or_fails() {
 async fn the_tasks_of_a_spread_query_share_one_limit_on_each_node() {
     let (_cluster, client) = star_schema(2).await;
     rows(&client, "SET silt.distribute = shuffle").await;
-    let chain = |joins: usize| {
-        let join = |n| format!(" JOIN g g{n} ON g{n}.id = g{}.id + 1", n - 1);
-        format!("SELECT count(*) FROM g g0{}", String::from_iter((1..=joins).map(join)))
-    };
-    assert_eq!(rows(&client, &chain(2)).await, ["399998"]);
-    let error = try_rows(&client, &chain(24)).await.unwrap_err();
+    let join = |n| format!(" JOIN g g{n} ON g{n}.id = g{}.id + 1", n - 1);
+    let chain = format!("g g0{}", String::from_iter((1..=24).map(join)));
+    // The aggregate runs out of memory on the coordinator, while the joins' tasks there are still feeding it.
+    let greedy = format!("SELECT length(string_agg(repeat(g0.id::text, 100), '')) FROM {chain}");
+    let error = try_rows(&client, &greedy).await.unwrap_err();
     let message = error.as_db_error().unwrap().message();
     let held_mib = |after: &str| -> u64 {
         let rest = message.split_once(after).unwrap_or_else(|| panic!("{message}")).1;
         rest.split(' ').next().unwrap().parse().unwrap()
     };
-    // With a limit for each task, it would be the node's budget that ran out, at nearly twice this.
-    assert!(held_mib("all queries ") < QUERY_MIB * 5 / 4, "{message}");
+    // With a limit for each task, it would be the node's budget that ran out, at a sixth more than this.
+    assert!(held_mib("all queries ") < QUERY_MIB * 9 / 8, "{message}");
+    assert!(held_mib("all queries ").abs_diff(held_mib("the query holds ")) < QUERY_MIB / 8, "{message}");
+    assert_eq!(try_rows_alone(&client, &format!("SELECT count(*) FROM {chain}")).await.unwrap(), ["399976"]);
+}
+
+/// Such a join is tried inside the scan first, where it cannot spill.
+#[tokio::test]
+async fn a_join_to_the_key_of_a_table_with_few_but_long_rows_spills() {
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=32MiB,engine.threads=2"]).await;
+    let client = cluster.client(0).await;
+    for statement in [
+        "CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)",
+        "CREATE TABLE reads (id INT PRIMARY KEY, note INT)",
+        "INSERT INTO notes SELECT i, repeat(md5(i::text), 10) FROM generate_series(0, 149999) s(i)",
+        "INSERT INTO reads SELECT i, i % 150000 FROM generate_series(1, 300000) s(i)",
+    ] {
+        rows(&client, statement).await;
+    }
+    let sql = "SELECT sum(length(body)) FROM reads JOIN notes ON notes.id = note";
+    assert!(rows(&client, &format!("EXPLAIN {sql}")).await.concat().contains("FusedExec"));
+    assert_eq!(rows(&client, sql).await, ["96000000"]);
+    assert!(rows(&client, &format!("EXPLAIN ANALYZE {sql}")).await.concat().contains("spilled_bytes="));
+}
+
+#[tokio::test]
+async fn a_join_that_is_cancelled_or_fills_its_disk_leaves_no_file() {
+    let settings = "--set=engine.memory_bytes=16MiB,engine.spill_bytes=128MiB,engine.threads=2";
+    let cluster = Cluster::with(&["--query-nodes=1", settings]).await;
+    let client = cluster.client(0).await;
+    let descriptors = format!("/proc/{}/fd", cluster.node("query-1").await.pid.unwrap());
+    let has_files = || {
+        let mut paths = std::fs::read_dir(&descriptors).unwrap().flatten().flat_map(|it| it.path().read_link());
+        paths.any(|path| path.to_string_lossy().contains("silt-spill"))
+    };
+    let join =
+        |rows: u64| format!("SELECT i FROM generate_series(1, {rows}) i JOIN generate_series(1, {rows}) j ON i = j");
+
+    rows(&client, &format!("BEGIN; DECLARE c CURSOR FOR {}; FETCH 1 FROM c", join(3_000_000))).await;
+    assert!(has_files());
+    rows(&client, "ROLLBACK").await;
+    eventually("the cursor's files to be removed", async || (!has_files()).then_some(())).await;
+
+    assert_eq!(error_code(&client, &join(1_000_000_000)).await, "53100");
+    eventually("the failed join's files to be removed", async || (!has_files()).then_some(())).await;
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use tokio_postgres::Client;
 
 use crate::damage::{Damage, OldCopy, files_in};
-use crate::harness::{Cluster, connect, error_code, eventually, rows_with_retry, try_rows};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, connect, error_code, eventually, rows_with_retry, try_rows};
 
 const DAMAGES: [Damage; 3] = [Damage::Missing, Damage::Torn, Damage::Flipped];
 const SUMMARY: &str = "SELECT count(*), sum(k), sum(v), count(DISTINCT noise) FROM t";
@@ -27,6 +27,7 @@ async fn is_delta_empty(client: &Client) -> bool {
 /// A table that needs an object of every kind: a file and its index, a bitmap, and rows that are only in a pack.
 async fn start(more: &[&str]) -> Cluster {
     let options = [
+        NO_QUERY_HISTORY,
         "--set=fold.small_tablet_bytes=0",
         "--set=fold.checkpoint_interval=200ms",
         "--set=fold.scheduler_interval=50ms",

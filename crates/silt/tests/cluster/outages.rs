@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Cluster, eventually, get, rows, rows_with_retry};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, eventually, get, rows, rows_with_retry};
 use crate::load::{HURRIED, Load};
 use crate::races::count;
 
@@ -103,7 +103,7 @@ async fn sixteen_clients_and_the_fold_of_their_rows_never_abort_or_wait_for_each
     const ROWS: u64 = 20_000;
     let endless =
         ["--set=store.request_timeout=10min", "--set=fold.job_timeout=10min", "--set=fold.scheduler_interval=20ms"];
-    let cluster = Cluster::with(&[PATIENT, &endless].concat()).await;
+    let cluster = Cluster::with(&[PATIENT, &endless, &[NO_QUERY_HISTORY]].concat()).await;
     let (folder, watcher, idler) = (cluster.client(0).await, cluster.client(1).await, cluster.client(1).await);
     rows(&folder, "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT) WITH (tablets = 1)").await;
     rows(&folder, &format!("INSERT INTO t SELECT id, 0 FROM generate_series(0, {ROWS}) AS s (id)")).await;

@@ -248,3 +248,22 @@ async fn a_summary_is_shared_and_corrected_and_never_changes_an_error() {
     let draw = "SELECT flag, sum(CAST(random() * 1000000 AS INT)) FROM facts GROUP BY flag ORDER BY 1";
     assert_ne!(rows(&client, draw).await, rows(&client, draw).await);
 }
+
+#[tokio::test]
+async fn summaries_that_lose_a_few_rows_share_a_correction_until_it_grows() {
+    let cluster = Cluster::with(&["--set=fold.small_tablet_bytes=0"]).await;
+    let client = cluster.client(0).await;
+    run(&client, &format!("{TABLES}; ALTER SYSTEM SET folding = off; SET silt.distribute = never")).await;
+    for ids in ["1, 10000", "10001, 20000", "20001, 30000"] {
+        run(&client, &format!("{}; CHECKPOINT", fill(ids, 0))).await;
+    }
+    let query = "SELECT rare, count(*), sum(price) FROM facts GROUP BY rare";
+    answer(&client, "always", query).await;
+    // The second query reads the same rows again if the first has left the summaries as they were.
+    for (dead_in_each, first, second) in [(5, "15", "15"), (9, "27", "27"), (300, "900", "0")] {
+        run(&client, &format!("DELETE FROM facts WHERE id % 10000 BETWEEN 1 AND {dead_in_each}")).await;
+        assert_eq!(counted(&client, query, "rows_corrected").await, first);
+        assert_eq!(counted(&client, query, "rows_corrected").await, second);
+        assert_eq!(answer(&client, "off", query).await, answer(&client, "always", query).await);
+    }
+}

@@ -122,6 +122,21 @@ async fn a_rollup_skips_the_updates_that_leave_its_columns_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_many_or_large_changes_take_a_bulk_call() {
+    let shop = Shop::open(1, &["--delta-nodes=1"]).await;
+    let bulk_calls = async || shop.cluster.metric("delta-1", r#"silt_rpc_calls_total{method="delta.changes"}"#).await;
+    shop.write("UPDATE sales SET amount = amount + 1 WHERE id <= 4000").await;
+    shop.await_use().await;
+    assert_eq!(bulk_calls().await, 0.0);
+
+    // The words of some tablets fit a small reply, and those of the others do not.
+    shop.write("UPDATE sales SET word = repeat(md5(id::text), 20) WHERE id <= 4000").await;
+    shop.await_use().await;
+    assert!(bulk_calls().await > 0.0);
+    assert_eq!(shop.total("bridges").await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_reader_scans_if_that_is_quicker_than_waiting_for_its_rollup() {
     let no_cache = "--set=cache.memory_bytes=2MiB,cache.disk_bytes=0,cache.copy_bytes=0";
     let cluster = Cluster::with(&["--query-nodes=1", "--store=emulator", no_cache]).await;

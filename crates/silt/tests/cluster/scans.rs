@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, error_code, eventually, rows, rows_with_retry};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, error_code, eventually, rows, rows_with_retry};
 
 /// For a test that counts what queries fetch, and so must not have it fetched for them between two statements.
 pub const NO_TOP_UPS: &str = "--set=engine.warming.top_up_interval=1h";
@@ -37,7 +37,7 @@ pub async fn fill(client: &Client, table: &str, keys: std::ops::Range<u32>) {
 
 #[tokio::test]
 async fn a_scan_fetches_only_what_it_lacks() {
-    let cluster = Cluster::with(&["--store=emulator", "--calm", "--query-nodes=1", NO_TOP_UPS]).await;
+    let cluster = Cluster::with(&[NO_QUERY_HISTORY, "--store=emulator", "--calm", "--query-nodes=1", NO_TOP_UPS]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT) WITH (tablets = 1)").await;
     // So many rows at once would otherwise split the tablet, as soon as their rate had been measured.
@@ -203,7 +203,7 @@ async fn old_parts_are_read_and_pruned_under_the_present_schema() {
 
 #[tokio::test]
 async fn a_damaged_file_fails_the_query_and_is_not_remembered() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::with(&[NO_QUERY_HISTORY]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT) WITH (tablets = 1)").await;
     fill(&client, "t", 0..1000).await;

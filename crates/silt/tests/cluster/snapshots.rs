@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 
 use crate::damage::files_in;
 use crate::feed::{after_more, number, under_stream, whole_in};
-use crate::harness::{Cluster, error_code, eventually, psql, rows, rows_with_retry};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, error_code, eventually, psql, rows, rows_with_retry};
 use crate::load::HURRIED;
 
 async fn hurried_with(options: &[&str]) -> Cluster {
@@ -80,7 +80,7 @@ async fn a_snapshot_on_the_emulator_outlives_its_files() {
 #[tokio::test]
 async fn every_checkpoint_can_be_read_until_it_expires_and_is_then_collected() {
     // Each is kept for a twenty-fourth of this.
-    let cluster = hurried_with(&["--set=history.retention=24s,fold.sweep_interval=2s"]).await;
+    let cluster = hurried_with(&[NO_QUERY_HISTORY, "--set=history.retention=24s,fold.sweep_interval=2s"]).await;
     let client = cluster.client(1).await;
     let (time, manifest) = under_stream(&cluster, async {
         let before = after_more(&client, 30).await;

@@ -6,14 +6,14 @@ use std::process::{Output, Stdio};
 use tokio::time::timeout;
 
 use crate::damage::{Damage, files_in};
-use crate::harness::{Cluster, PATIENCE, SILT, connect, eventually, rows, rows_with_retry, silt_command, url};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, PATIENCE, SILT, connect, eventually, rows, rows_with_retry, url};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 const QUICK: &str =
     "--set=fold.checkpoint_interval=500ms,fold.gc_interval=200ms,fold.lease_interval=200ms,history.retention=0s";
 
 async fn silt(arguments: &[&str], dir: &Path) -> Output {
-    let mut command = silt_command();
+    let mut command = tokio::process::Command::new(SILT);
     command.args(arguments).arg("--dir").arg(dir).stdin(Stdio::null()).kill_on_drop(true);
     timeout(PATIENCE, command.output()).await.expect("silt did not return").unwrap()
 }
@@ -61,7 +61,7 @@ async fn run_with_store(cluster: &Cluster, role: &str, store: &Path) -> String {
     let join = Vec::from_iter(status.nodes.iter().filter(|node| node.role == "log").map(|node| &*node.rpc)).join(",");
     let spare = |offset: u16| format!("127.0.0.1:{}", cluster.port + offset);
     let (name, listen) = if role == "log" { ("log-3", cluster.node("log-3").await.rpc) } else { ("added", spare(50)) };
-    let mut node = silt_command();
+    let mut node = tokio::process::Command::new(SILT);
     node.args(["node", "--memory=1GiB", "--role", role, "--name", name, "--join", &join, "--listen", &listen]);
     node.args(["--http-listen", &spare(51)]).args((role == "query").then(|| format!("--sql-listen={}", spare(52))));
     node.arg("--data-dir").arg(cluster.dir.join(name)).arg("--store").arg(store).kill_on_drop(true);
@@ -253,7 +253,7 @@ async fn a_copy_with_its_own_store_is_a_cluster_of_its_own() {
 /// The original makes no further mark, so only its renewals can show that it is running.
 #[tokio::test]
 async fn a_copy_on_the_same_store_stops_and_the_idle_original_goes_on() {
-    let cluster = Cluster::with(&["--set=fold.checkpoint_interval=1h,fold.lease_interval=3s"]).await;
+    let cluster = Cluster::with(&[NO_QUERY_HISTORY, "--set=fold.checkpoint_interval=1h,fold.lease_interval=3s"]).await;
     let copy = copy_of(&cluster).await;
     std::fs::remove_dir_all(copy.0.join("store")).unwrap();
     std::os::unix::fs::symlink(cluster.dir.join("store"), copy.0.join("store")).unwrap();

@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, eventually, rows, rows_with_retry};
+use crate::harness::{Cluster, NO_QUERY_HISTORY, eventually, rows, rows_with_retry};
 use crate::scans::{NO_TOP_UPS, counters};
 
 const CALM_STORE: [&str; 2] = ["--store=emulator", "--calm"];
@@ -129,7 +129,7 @@ async fn nodes_that_join_together_fetch_only_their_shares_and_can_do_without_the
 
 #[tokio::test]
 async fn joiners_leave_the_store_alone_even_for_a_column_that_is_not_hot() {
-    let (cluster, client) = with_events(&["--query-nodes=1", "--set=rosters.group_nodes=4"]).await;
+    let (cluster, client) = with_events(&[NO_QUERY_HISTORY, "--query-nodes=1", "--set=rosters.group_nodes=4"]).await;
     rows(&client, "ALTER SYSTEM SET folding = off").await;
     make_hot(&cluster, &client, &report_since(0)).await;
     // One scan does not make a column hot, so the joiners will not load it.
@@ -267,6 +267,56 @@ async fn a_fleet_with_one_copy_in_memory_rides_out_the_loss_of_a_node_and_its_di
     cluster.wait_until_up("query-3").await;
     assert!(cluster.metric("query-3", "silt_cache_share_bytes").await > 1e6);
     assert_eq!(rows(&cluster.client(2).await, report).await, expected);
+}
+
+#[tokio::test]
+async fn a_fleet_that_has_just_shrunk_can_lose_a_node_and_gets_it_back_with_its_share_in_memory() {
+    let (cluster, client) = with_events(&["--query-nodes=4", "--set=rosters.second_copy_ratio=0"]).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    let report = "SELECT kind, sum(amount) FROM events WHERE at % 3 > 0 GROUP BY kind ORDER BY kind";
+    make_hot(&cluster, &client, report).await;
+    let expected = rows(&client, report).await;
+
+    cluster.scale(2).await;
+    cluster.kill("query-2").await;
+    cluster.faults(r#"{"outage": true}"#).await;
+    rows(&client, "SET statement_timeout = '60s'").await;
+    assert_eq!(rows(&client, report).await, expected);
+
+    cluster.faults("{}").await;
+    cluster.start_node("query-2").await;
+    cluster.wait_until_up("query-2").await;
+    let share = cluster.metric("query-2", "silt_cache_share_bytes").await;
+    let is_saved = async || cluster.metric("query-2", "silt_cache_saved_bytes").await >= 0.9 * share;
+    eventually("its share to be saved", async || is_saved().await.then_some(())).await;
+    cluster.kill("query-2").await;
+    cluster.start_node("query-2").await;
+    cluster.wait_until_up("query-2").await;
+    assert!(share > 1e6 && cluster.metric("query-2", "silt_cache_share_bytes").await > 0.9 * share);
+}
+
+#[tokio::test]
+async fn a_scan_that_misses_while_the_store_throttles_fetches_the_other_hot_columns_too() {
+    let no_loader = "--set=engine.warming.store_lanes=0,engine.warming.peer_lanes=0,cache.disk_bytes=0";
+    let (cluster, client) = with_events(&["--query-nodes=1", no_loader]).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    let sum_of = |columns| format!("SELECT sum({columns}) FROM events WHERE at % 3 > 0");
+    make_hot(&cluster, &client, &sum_of("amount + kind")).await;
+    cluster.kill("query-1").await;
+    cluster.up().await;
+
+    let client = cluster.client(0).await;
+    rows(&client, "SET silt.reuse_aggregates = off").await;
+    cluster.faults(r#"{"reads_per_second": 10}"#).await;
+    rows_with_retry(&client, "SELECT count(*) FROM events WHERE unread + 1 > 1000").await;
+    assert!(cluster.metric("query-1", "silt_store_throttled_total").await > 0.0);
+    cluster.faults("{}").await;
+    let before = cluster.metric("query-1", "silt_cache_loaded_bytes_total").await;
+    rows(&client, &sum_of("kind")).await;
+    let between = cluster.metric("query-1", "silt_cache_loaded_bytes_total").await;
+    rows(&client, &sum_of("amount")).await;
+    let after = cluster.metric("query-1", "silt_cache_loaded_bytes_total").await;
+    assert!(after - between < 0.1 * (between - before), "{before}, {between} and {after} bytes were loaded");
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use crate::harness::{Cluster, eventually, rows, rows_with_retry};
 
 /// Three times what a query may hold on one node.
 const TOTAL_BYTES: usize = 96_000_000;
-const OPTIONS: &str = "--set=engine.memory_bytes=64MiB,engine.threads=4";
+const OPTIONS: &str = "--set=engine.memory_bytes=43690KiB,engine.threads=4";
 
 /// The rows' texts are distinct, and sort in the opposite order to their ids.
 fn series(first: usize, last: usize, width: usize) -> String {

@@ -9,16 +9,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use silt_core::Result;
-use silt_core::catalog::{OriginTable, SourceOptions};
+use silt_core::catalog::{MirroredTable, OriginTable, SourceOptions};
+use silt_core::{ColumnDefault, Result, Value};
 
 use super::batches::{KafkaRecord, KeyChangeHalf};
+use super::exactness::{LossyConversion, check_not_rounded};
 use super::json::{ConnectSchema, JsonMembers, no_envelope, parse, text_of, unwrapped};
 use super::shapes::{self, DeclaredColumn};
 use super::values::{SentSpelling, is_unavailable, lacks_stand_in};
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::{SentRow, SentValue};
-use crate::run::cannot_follow;
+use crate::run::{SourceRun, cannot_follow};
 
 const MAX_KNOWN_SCHEMAS: usize = 8;
 
@@ -40,6 +41,8 @@ struct ChangeEnvelope<'a> {
 struct EnvelopeSource<'a> {
     #[serde(borrow)]
     lsn: Option<&'a RawValue>,
+    #[serde(borrow)]
+    snapshot: Option<&'a RawValue>,
 }
 
 pub(super) enum TopicChange {
@@ -64,7 +67,31 @@ pub(super) struct TopicEvent {
 struct KnownSchema {
     json: Box<[u8]>,
     /// For each of the table's columns.
-    spellings: Arc<[SentSpelling]>,
+    readings: Arc<[ColumnReading]>,
+}
+
+struct ColumnReading {
+    spelling: SentSpelling,
+    conversion: Option<LossyConversion>,
+    is_nullable_with_default: bool,
+}
+
+impl ColumnReading {
+    fn check_unchanged(&self, json: &str, is_from_postgres: bool) -> Result<()> {
+        // With no schema, such a number is exact only if it is a `TIME` of MySQL's.
+        if is_from_postgres && self.spelling == SentSpelling::Duration && !json.starts_with('"') {
+            return Err(LossyConversion::IntervalToMicros.refusal());
+        }
+        self.conversion.map_or(Ok(()), |conversion| conversion.check(json))
+    }
+}
+
+/// What an envelope tells about its row.
+#[derive(Clone, Copy, Default)]
+struct RowContext {
+    is_update: bool,
+    is_from_postgres: bool,
+    at_micros: Option<i64>,
 }
 
 enum SpelledValue {
@@ -77,17 +104,23 @@ pub(super) struct TopicReader {
     table: Arc<OriginTable>,
     options: SourceOptions,
     columns: HashMap<String, usize>,
+    /// The columns that may be null and to which the user has given defaults. Without a schema, nothing else tells the database's.
+    nullable_with_defaults: Vec<String>,
     schemas: Vec<KnownSchema>,
     text: Vec<u8>,
     values: Vec<SpelledValue>,
 }
 
 impl TopicReader {
-    pub fn new(table: &Arc<OriginTable>, options: &SourceOptions) -> Self {
+    pub fn new(run: &SourceRun, MirroredTable { origin: table, mirror, .. }: &MirroredTable) -> Self {
+        let catalog = run.node.log().latest().catalog;
+        let own = catalog.tables.get(mirror).into_iter().flat_map(|mirror| &mirror.schema.columns);
+        let defaulted = own.filter(|it| it.nullable && !matches!(it.default, ColumnDefault::Constant(Value::Null)));
         let columns = table.columns.iter().map(|column| column.name.clone()).zip(0..).collect();
         Self {
             table: table.clone(),
-            options: options.clone(),
+            options: run.source.options.clone(),
+            nullable_with_defaults: defaulted.map(|column| column.name.clone()).collect(),
             columns,
             schemas: Vec::new(),
             text: Vec::new(),
@@ -121,24 +154,36 @@ impl TopicReader {
             _ if op == "t" => return Ok(TopicChange::Truncate { at_micros }),
             _ => {}
         }
-        let spellings = match self.known(schema) {
-            Some(spellings) => spellings,
+        let readings = match self.known(schema) {
+            Some(readings) => readings,
             None => {
                 let columns =
                     ConnectSchema::read(text_of(schema)?)?.map_or(Ok(Vec::new()), DeclaredColumn::of_envelope)?;
-                match shapes::grown(&self.table, &columns, self.options.shard_column.is_some(), at_micros)? {
+                match shapes::grown(&self.table, &columns, &self.options, at_micros)? {
                     Some(grown) => return Ok(TopicChange::Outgrown(grown.into())),
                     None => self.learn(schema, columns),
                 }
             }
         };
+        let source = envelope.source.as_ref();
+        let replaces_nulls = source.and_then(|source| source.snapshot).is_some_and(|it| it.get() == r#""false""#);
+        if replaces_nulls
+            && !self.options.allows_inexact_values
+            && let Some(column) = readings.iter().position(|reading| reading.is_nullable_with_default)
+        {
+            let place = format!("{}.{}", self.table.name, self.table.columns[column].name);
+            return Err(LossyConversion::NullToDefault.refusal().context(place));
+        }
+        let is_from_postgres = source.is_some_and(|source| source.lsn.is_some());
         match (op, envelope.before, envelope.after) {
             ("d", ..) if let Some(key) = self.key_row(record)? => Ok(TopicChange::Delete(key)),
-            ("d", Some(before), _) => self.row(&parse(before.get())?, &spellings, false, None).map(TopicChange::Delete),
+            ("d", Some(before), _) => {
+                self.row(&parse(before.get())?, &readings, RowContext::default()).map(TopicChange::Delete)
+            }
             ("c" | "r" | "u", before, Some(after)) => {
                 self.key(record)?;
                 let is_update = op == "u" || record.half == Some(KeyChangeHalf::Create);
-                let mut row = self.row(&after, &spellings, is_update, at_micros)?;
+                let mut row = self.row(&after, &readings, RowContext { is_update, is_from_postgres, at_micros })?;
                 // With REPLICA IDENTITY FULL there is an old row, and Debezium has filled in the large values from that.
                 for (value, column) in row.iter_mut().zip(&self.table.columns).filter(|_| is_update && before.is_none())
                 {
@@ -168,21 +213,27 @@ impl TopicReader {
         unwrapped(bytes).map(|(schema, payload)| (schema.as_bytes(), payload))
     }
 
-    fn known(&self, schema: &[u8]) -> Option<Arc<[SentSpelling]>> {
-        self.schemas.iter().find(|known| *known.json == *schema).map(|known| known.spellings.clone())
+    fn known(&self, schema: &[u8]) -> Option<Arc<[ColumnReading]>> {
+        self.schemas.iter().find(|known| *known.json == *schema).map(|known| known.readings.clone())
     }
 
-    fn learn(&mut self, schema: &[u8], declared: Vec<DeclaredColumn>) -> Arc<[SentSpelling]> {
-        let mut declared =
-            HashMap::<_, _>::from_iter(declared.into_iter().map(|column| (column.name, column.spelling)));
-        let spellings = Arc::from_iter(self.table.columns.iter().map(|column| {
-            declared
-                .remove(&column.name)
-                .unwrap_or_else(|| SentSpelling::assumed(column, self.options.has_binary_decimals))
+    fn learn(&mut self, schema: &[u8], declared: Vec<DeclaredColumn>) -> Arc<[ColumnReading]> {
+        let mut declared = HashMap::<_, _>::from_iter(declared.into_iter().map(|column| (column.name.clone(), column)));
+        let readings = Arc::from_iter(self.table.columns.iter().map(|column| match declared.remove(&column.name) {
+            Some(declared) => ColumnReading {
+                conversion: declared.conversion.filter(|conversion| conversion.can_harm(column)),
+                is_nullable_with_default: declared.is_nullable_with_default(),
+                spelling: declared.spelling,
+            },
+            None => ColumnReading {
+                spelling: SentSpelling::assumed(column, self.options.has_binary_decimals),
+                conversion: None,
+                is_nullable_with_default: schema == b"null" && self.nullable_with_defaults.contains(&column.name),
+            },
         }));
         self.schemas.truncate(MAX_KNOWN_SCHEMAS - 1);
-        self.schemas.insert(0, KnownSchema { json: schema.into(), spellings: spellings.clone() });
-        spellings
+        self.schemas.insert(0, KnownSchema { json: schema.into(), readings: readings.clone() });
+        readings
     }
 
     /// Checks the record's key, if it has one, and returns it with its schema.
@@ -196,23 +247,22 @@ impl TopicReader {
 
     fn key_row(&mut self, record: &KafkaRecord) -> Result<Option<SentRow>> {
         let Some((schema, members)) = self.key(record)? else { return Ok(None) };
-        let spellings = match self.known(schema) {
-            Some(spellings) => spellings,
+        let readings = match self.known(schema) {
+            Some(readings) => readings,
             None => {
                 self.learn(schema, ConnectSchema::read(text_of(schema)?)?.map_or(Vec::new(), DeclaredColumn::of_key))
             }
         };
-        self.row(&members, &spellings, false, None).map(Some)
+        self.row(&members, &readings, RowContext::default()).map(Some)
     }
 
     fn row(
         &mut self,
         members: &JsonMembers,
-        spellings: &[SentSpelling],
-        is_update: bool,
-        at_micros: Option<i64>,
+        readings: &[ColumnReading],
+        RowContext { is_update, is_from_postgres, at_micros }: RowContext,
     ) -> Result<SentRow> {
-        let Self { table, columns, text, values, .. } = self;
+        let Self { table, options, columns, text, values, .. } = self;
         text.clear();
         values.clear();
         values.resize_with(table.columns.len(), || SpelledValue::Absent);
@@ -230,9 +280,13 @@ impl TopicReader {
                 }
                 (Some(column), _) => {
                     let start = text.len();
-                    spellings[column]
-                        .write(json, text)
-                        .map_err(|error| error.context(format!("{}.{name}", table.name)))?;
+                    let reading = &readings[column];
+                    let mut outcome = reading.spelling.write(json, text);
+                    if outcome.is_ok() && !options.allows_inexact_values {
+                        outcome = reading.check_unchanged(json, is_from_postgres);
+                        outcome = outcome.and_then(|()| check_not_rounded(&table.columns[column], &text[start..]));
+                    }
+                    outcome.map_err(|error| error.context(format!("{}.{name}", table.name)))?;
                     values[column] = SpelledValue::Text(start..text.len());
                 }
             }

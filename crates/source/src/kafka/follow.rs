@@ -69,7 +69,7 @@ async fn follow(run: &mut SourceRun, tried: &mut OffsetLimits, changes_per_commi
     }
     let survey = keep_surveying(cluster.fork(), prepare::topic_names(run), run.source.awaited_topics.clone());
     let mut follower = TopicFollower {
-        topics: run.source.tables.iter().map(|table| TopicReader::new(&table.origin, &run.source.options)).collect(),
+        topics: run.source.tables.iter().map(|table| TopicReader::new(run, table)).collect(),
         position: run.position,
         applier: ChangeApplier::new(run),
         cluster,
@@ -335,8 +335,8 @@ impl TopicFollower<'_> {
                 self.commit().boxed().await?;
                 self.applier.describe(vec![(place, *found)]).boxed().await?;
                 self.commit().boxed().await?;
-                let source = &self.applier.run.source;
-                self.topics[place] = TopicReader::new(&source.tables[place].origin, &source.options);
+                let run = &*self.applier.run;
+                self.topics[place] = TopicReader::new(run, &run.source.tables[place]);
                 return Ok(None);
             }
             TopicChange::Undone => {}

@@ -57,6 +57,7 @@ pub(super) struct ConnectSchema {
     pub name: String,
     /// Its name in the struct that has it.
     pub field: String,
+    pub optional: Option<bool>,
     pub fields: Vec<ConnectSchema>,
     pub items: Option<Box<ConnectSchema>>,
     pub parameters: BTreeMap<String, String>,

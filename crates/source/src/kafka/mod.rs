@@ -11,6 +11,7 @@ mod batches;
 mod cluster;
 mod connection;
 mod envelope;
+mod exactness;
 mod fetches;
 mod follow;
 mod json;

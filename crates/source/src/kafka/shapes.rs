@@ -3,9 +3,10 @@
 //! Partitions are not in step, so records from before an `ALTER TABLE` may come after those from behind it. The table therefore has every
 //! column that any record has had, by name, in the widest of their types.
 
-use silt_core::catalog::{OriginColumn, OriginTable, TopicBackfill};
+use silt_core::catalog::{OriginColumn, OriginTable, SourceOptions, TopicBackfill};
 use silt_core::{Class, ColumnType, Result};
 
+use super::exactness::{LossyConversion, inexact};
 use super::json::ConnectSchema;
 use super::values::SentSpelling;
 use crate::postgres::describe::{FoundTable, in_key};
@@ -15,6 +16,10 @@ pub(super) struct DeclaredColumn {
     pub name: String,
     pub spelling: SentSpelling,
     ty: ColumnType,
+    pub conversion: Option<LossyConversion>,
+    is_required: bool,
+    has_default: bool,
+    /// Absent too if it is a function.
     default: Option<String>,
 }
 
@@ -38,9 +43,16 @@ impl DeclaredColumn {
     fn new(schema: ConnectSchema) -> Self {
         let (spelling, ty) = SentSpelling::declared(&schema);
         let mut text = Vec::new();
+        let conversion = LossyConversion::behind(&schema, ty);
+        let is_required = schema.optional == Some(false);
+        let has_default = schema.default.is_some();
         let default = schema.default.and_then(|json| spelling.write(json.get(), &mut text).ok());
         let default = default.and_then(|()| String::from_utf8(text).ok()).filter(|text| !stands_for_function(ty, text));
-        Self { name: schema.field, spelling, ty, default }
+        Self { name: schema.field, spelling, ty, conversion, is_required, has_default, default }
+    }
+
+    pub fn is_nullable_with_default(&self) -> bool {
+        self.has_default && !self.is_required
     }
 }
 
@@ -102,18 +114,26 @@ pub(super) fn check_key<'a>(table: &OriginTable, key: impl Iterator<Item = &'a s
 pub(super) fn grown(
     known: &OriginTable,
     columns: &[DeclaredColumn],
-    is_shard: bool,
+    options: &SourceOptions,
     now_micros: Option<i64>,
 ) -> Result<Option<FoundTable>> {
     let mut table = known.clone();
     let mut backfills = vec![None; known.columns.len()];
-    for DeclaredColumn { name, ty, default, .. } in columns {
+    let is_shard = options.shard_column.is_some();
+    for (at, DeclaredColumn { name, ty, default, .. }) in columns.iter().enumerate() {
         if let Some(column) = table.columns.iter_mut().find(|column| column.name == *name) {
             let misfit = || {
                 cannot_follow(format!("{}.{name} is {}, and cannot hold the record's {ty}", known.name, column.held_as))
             };
             column.held_as = holder(column.held_as, *ty).ok_or_else(misfit)?;
             continue;
+        }
+        if let Some(why) = why_old_rows_lack(known, columns, at, is_shard).filter(|_| !options.allows_inexact_values) {
+            return Err(inexact(&format!(
+                "{}.{name} is new and {why}, so no record tells its value in the older rows. Use the source's DROP TABLE, add the \
+                 column by ALTER TABLE, use ADD TABLE, and have Debezium make a new snapshot",
+                known.name
+            )));
         }
         let default = default.clone().filter(|_| !is_shard);
         let backfill = |text| TopicBackfill { column: backfills.len(), text, added_by_micros: now_micros };
@@ -122,6 +142,19 @@ pub(super) fn grown(
         add_column(&mut table, name, *ty, None, None);
     }
     Ok((table != *known).then(|| FoundTable { table, backfills, ..FoundTable::default() }))
+}
+
+/// Why the rows that the table has would not get the database's values in the new column `columns[at]`, if they would not.
+fn why_old_rows_lack(known: &OriginTable, columns: &[DeclaredColumn], at: usize, is_shard: bool) -> Option<String> {
+    let place_of = |column: &DeclaredColumn| known.columns.iter().position(|known| known.name == column.name);
+    let place = columns[..at].iter().rev().find_map(place_of).map_or(0, |before| before + 1);
+    let displaced = known.columns.get(place).filter(|old| columns.iter().all(|column| column.name != old.name));
+    match &columns[at] {
+        _ if let Some(old) = displaced => Some(format!("may be \"{}\" renamed", old.name)),
+        DeclaredColumn { has_default: true, default: None, .. } => Some("has a function as its default".into()),
+        DeclaredColumn { has_default: true, .. } => is_shard.then(|| "has a default that is only this shard's".into()),
+        DeclaredColumn { is_required, .. } => is_required.then(|| "is NOT NULL with no default".into()),
+    }
 }
 
 /// The type that a column needs in order to take values of another as well. A user may have chosen it, so it is kept where it can be.

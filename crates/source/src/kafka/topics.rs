@@ -165,7 +165,8 @@ fn adopt(table: &mut OriginTable, mirror: &Table, shard_column: Option<&str>) ->
     Ok(())
 }
 
-/// A committed record from the topic's beginning that is neither a tombstone nor a `TRUNCATE`.
+/// The topic's earliest committed record that is neither a tombstone nor a `TRUNCATE`. A later one may have a column that was added
+/// since, whose default the earlier rows would then not get.
 pub(super) async fn first_change(cluster: &mut KafkaCluster, topic: &str) -> Result<Option<KafkaRecord>> {
     let table = bare_table(topic);
     let starts = cluster.offsets_at(topic, EARLIEST).await?.into_iter();
@@ -177,18 +178,28 @@ pub(super) async fn first_change(cluster: &mut KafkaCluster, topic: &str) -> Res
         let envelope = unwrapped(value).and_then(|(_, payload)| parse::<JsonMembers>(payload));
         envelope.is_ok_and(|envelope| envelope.0.contains(&("op".into(), "\"t\"")))
     };
-    while readers.iter().any(|reader| reader.drained_at.is_none()) {
+    let mut has_change = vec![false; readers.len()];
+    let mut earliest: Option<KafkaRecord> = None;
+    loop {
+        let is_wanted = |index: usize| !has_change[index] && readers[index].drained_at.is_none();
+        if !(0..readers.len()).any(is_wanted) {
+            return Ok(earliest);
+        }
         let terms = FetchTerms { now: UnixMillis(0), max_bytes: 256 << 10, max_wait_ms: 0 };
-        fetches.start(cluster, &readers, |index| readers[index].drained_at.is_none(), terms).await?;
+        fetches.start(cluster, &readers, is_wanted, terms).await?;
         fetches.receive(cluster, &mut readers).await?;
-        for reader in &mut readers {
-            while let Some(record) = reader.peek(0)? {
-                if record.value.as_deref().is_some_and(|value| !is_truncate(value)) {
-                    return Ok(Some(record.clone()));
+        for (reader, has_change) in readers.iter_mut().zip(&mut has_change) {
+            while !*has_change && let Some(record) = reader.peek(0)? {
+                *has_change = record.value.as_deref().is_some_and(|value| !is_truncate(value));
+                if *has_change && earliest.as_ref().is_none_or(|earliest| record.unix_millis < earliest.unix_millis) {
+                    earliest = Some(record.clone());
                 }
                 reader.advance();
             }
+            if *has_change {
+                // This lets go of the rest of its reply.
+                *reader = PartitionReader::new(&table, 0, reader.number, reader.taken);
+            }
         }
     }
-    Ok(None)
 }

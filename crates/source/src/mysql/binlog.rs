@@ -32,12 +32,7 @@ pub(super) enum BinlogEvent {
         name: Bytes,
         types: MysqlPacket,
     },
-    Rows {
-        table: u64,
-        has_old: bool,
-        has_new: bool,
-        rows: MysqlPacket,
-    },
+    Rows(LoggedRows),
     /// Rows of this table that cannot be read.
     UnreadableRows {
         table: u64,
@@ -47,6 +42,15 @@ pub(super) enum BinlogEvent {
     /// Any table may have changed.
     Unfollowable(&'static str),
     Remark,
+}
+
+pub(super) struct LoggedRows {
+    pub table: u64,
+    pub has_old: bool,
+    pub has_new: bool,
+    /// A session can turn foreign keys off, and then nothing cascades.
+    pub obeys_foreign_keys: bool,
+    pub rows: MysqlPacket,
 }
 
 /// Asks for every transaction that is not in the set. Two readers must not have the same id.
@@ -105,14 +109,22 @@ impl BinlogEvent {
                 Self::Table { id, schema, name, types: body }
             }
             23..=25 | 30..=32 => {
-                let (table, _flags) = (body.number(6)?, body.number(2)?);
+                let (table, flags) = (body.number(6)?, body.number(2)?);
                 if code >= 30 {
                     let extra_bytes = body.number(2)?.saturating_sub(2);
                     body.bytes(extra_bytes as usize)?;
                 }
-                Self::Rows { table, has_old: !matches!(code, 23 | 30), has_new: !matches!(code, 25 | 32), rows: body }
+                Self::Rows(LoggedRows {
+                    table,
+                    has_old: !matches!(code, 23 | 30),
+                    has_new: !matches!(code, 25 | 32),
+                    obeys_foreign_keys: flags & 2 == 0,
+                    rows: body,
+                })
             }
             39 | 166..=171 => Self::UnreadableRows { table: body.number(6)? },
+            // That is `XA COMMIT … ONE PHASE`.
+            38 if body.number(1)? != 0 => Self::Commit,
             38 => Self::Prepared,
             26 => Self::Unfollowable("an incident"),
             34 | 42 => Self::Unfollowable("a transaction with no plain GTID"),
@@ -144,6 +156,23 @@ pub(super) fn has_whole_rows(rows: &mut MysqlPacket, images: usize) -> Result<bo
     })
 }
 
+/// Reads a value that is not null, for a column of the table.
+pub(super) fn next_value(rows: &mut MysqlPacket, ty: LoggedType, table: &OriginTable, at: usize) -> Result<SentValue> {
+    let column = &table.columns[at];
+    let value = ty.read(rows, column.type_oid, column.type_modifier as usize)?;
+    Ok(SentValue::Text(if ty.0 == LoggedType::JSON { json::text_of(value)? } else { spelled(table, at, value)? }))
+}
+
+/// Each value of a row as the log has it, or `None` for a null.
+pub(super) fn next_image(rows: &mut MysqlPacket, types: &[LoggedType]) -> Result<Vec<Option<Bytes>>> {
+    let nulls = rows.bytes(types.len().div_ceil(8))?;
+    let mut value = |ty: &LoggedType| {
+        let mut from_here = rows.0.clone();
+        ty.skip(rows).map(|()| from_here.split_to(from_here.len() - rows.0.len()))
+    };
+    types.iter().enumerate().map(|(at, ty)| (!is_set(&nulls, at)).then(|| value(ty)).transpose()).collect()
+}
+
 /// The server may have hidden columns after the table's own. Of an old row, only the key is read.
 pub(super) fn next_row(
     rows: &mut MysqlPacket,
@@ -159,14 +188,7 @@ pub(super) fn next_row(
                 ty.skip(rows)?;
                 row.push(SentValue::Null);
             }
-            (Some(column), false) => {
-                let value = ty.read(rows, column.type_oid, column.type_modifier as usize)?;
-                row.push(SentValue::Text(if ty.0 == LoggedType::JSON {
-                    json::text_of(value)?
-                } else {
-                    spelled(table, at, value)?
-                }));
-            }
+            (Some(_), false) => row.push(next_value(rows, *ty, table, at)?),
             (None, true) => {}
             (None, false) => ty.skip(rows)?,
         }

@@ -18,8 +18,11 @@ const WITH_TLS: u32 = 0x800;
 const UTF8MB4: u8 = 45;
 /// A message that is this long goes on in the next packet.
 const FULL_PACKET_BYTES: usize = 0xff_ffff;
-const SESSION: &str = "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', lock_wait_timeout = 2, net_write_timeout = 3600,
-    wait_timeout = 86400, sql_select_limit = 18446744073709551615, autocommit = 1 /*M! , max_statement_time = 0 */ /*!80000 , max_execution_time = 0, information_schema_stats_expiry = 0 */";
+const SESSION: &str =
+    "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', lock_wait_timeout = 2, net_write_timeout = 3600,
+    wait_timeout = 86400, sql_select_limit = 18446744073709551615, autocommit = 1, sql_quote_show_create = 1
+    /*M! , max_statement_time = 0 */ /*!80000 , max_execution_time = 0, information_schema_stats_expiry = 0 */
+    /*!80030 , show_gipk_in_create_table_and_information_schema = 1 */";
 
 /// What is left to read of a message. Its numbers begin with their lowest byte.
 #[derive(Clone)]
@@ -208,6 +211,14 @@ impl MysqlConnection {
     pub async fn execute(&mut self, sql: &str) -> Result<()> {
         self.query::<0>(sql).await.map(drop)
     }
+}
+
+pub(super) fn identifier(name: &str) -> String {
+    format!("`{}`", name.replace('`', "``"))
+}
+
+pub(super) fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
 }
 
 /// Whether the server has said that its log cannot be read from the position that was asked for.

@@ -6,8 +6,8 @@
 use silt_core::catalog::{MirrorState, OriginColumn, OriginTable};
 use silt_core::{ColumnType, Error, Result};
 
-use super::connection::MysqlConnection;
-use super::describe::{describe, executed, identifier, is_of};
+use super::connection::{MysqlConnection, identifier};
+use super::describe::{describe, executed, is_of};
 use super::gtids::GtidSet;
 use super::values::{kind, spelled};
 use crate::changes::MirrorRows;
@@ -43,6 +43,8 @@ pub(super) async fn snapshot(
     }
     let names = Vec::from_iter(copy.tables.iter().map(|table| name_of(&table.found.table)));
     if !names.is_empty() {
+        // Only so does InnoDB lock them too. Nothing else waits for a cascade, or for a prepared XA transaction whose client has gone.
+        origin.execute("SET autocommit = 0, innodb_table_locks = 1, innodb_lock_wait_timeout = 2").await?;
         origin.execute(&format!("LOCK TABLES {} READ", names.join(" READ, "))).await?;
         for reader in &mut copy.connections {
             reader.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY").await?;
@@ -54,6 +56,7 @@ pub(super) async fn snapshot(
     }
     let gtids = executed(origin).await?;
     origin.execute("UNLOCK TABLES").await?;
+    origin.execute("SET autocommit = 1").await?;
     for TableToCopy { found, .. } in &copy.tables {
         if describe(origin, [found.table.schema.clone(), found.table.name.clone()]).await? != *found {
             return Err(Error::retry(format!("table \"{}\" was changed as its copy began", found.table.name)));

@@ -3,7 +3,8 @@
 use silt_core::catalog::{OriginColumn, OriginTable};
 use silt_core::{ColumnType, Result};
 
-use super::connection::MysqlConnection;
+use super::cascades::declared;
+use super::connection::{MysqlConnection, literal};
 use super::gtids::GtidSet;
 use super::values::kind;
 use crate::address::OriginAddress;
@@ -21,14 +22,6 @@ const SETTINGS: [(&str, &str); 8] = [
     ("binlog_transaction_compression", "OFF"),
     ("log_bin_compress", "OFF"),
 ];
-
-pub(super) fn identifier(name: &str) -> String {
-    format!("`{}`", name.replace('`', "``"))
-}
-
-fn literal(text: &str) -> String {
-    format!("'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
-}
 
 /// The condition that picks a table's rows in `information_schema`.
 pub(super) fn is_of(table: &OriginTable) -> String {
@@ -49,8 +42,17 @@ pub(crate) async fn inspect(
     for name in if let Some(names) = names { names } else { origin.query(&all).await? } {
         found.push(describe(origin, name).await?);
     }
-    let schemas = Vec::from_iter(found.iter().map(|found| found.table.schema.clone()));
+    let schemas = schemas_behind(found.iter().map(|found| &found.table));
     Ok((identity(origin).await?, lacks(origin, &schemas).await?, found))
+}
+
+/// The schema and name of a table, and of each whose changes can cascade to it.
+pub(super) fn names_behind(table: &OriginTable) -> impl Iterator<Item = [&String; 2]> {
+    [[&table.schema, &table.name]].into_iter().chain(table.cascades.iter().map(|cascade| cascade.parent.each_ref()))
+}
+
+pub(super) fn schemas_behind<'a>(tables: impl Iterator<Item = &'a OriginTable>) -> Vec<String> {
+    tables.flat_map(names_behind).map(|[schema, _]| schema.clone()).collect()
 }
 
 pub(super) async fn identity(origin: &mut MysqlConnection) -> Result<String> {
@@ -127,18 +129,8 @@ pub(super) async fn describe(origin: &mut MysqlConnection, [schema, name]: [Stri
         }
         Some(_) if key.is_empty() => obstacles.push("has no usable key: give it a primary key".into()),
         Some(_) => {
-            // A user who may only read is not shown the table's constraints in `information_schema`.
-            let [_, definition] = origin
-                .query_one(&format!("SHOW CREATE TABLE {}.{}", identifier(&table.schema), identifier(&table.name)))
-                .await?;
-            let cascades = |line: &str| {
-                line.contains(" FOREIGN KEY ") && (line.contains(" CASCADE") || line.contains(" SET NULL"))
-            };
-            if definition.lines().any(cascades) {
-                obstacles.push(
-                    "has a foreign key with CASCADE or SET NULL, whose changes the log lacks: leave it out".into(),
-                );
-            }
+            let name = [table.schema.clone(), table.name.clone()];
+            table.cascades = declared::reaching(origin, name, &mut obstacles).await?;
         }
     }
     let sql = format!(

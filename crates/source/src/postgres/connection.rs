@@ -73,6 +73,8 @@ impl OriginMessage {
 
 pub(crate) struct OriginConnection {
     pub socket: OriginSocket,
+    /// The text of each statement that has been prepared, by the number in its name.
+    prepared: Vec<String>,
 }
 
 impl OriginConnection {
@@ -120,7 +122,8 @@ impl OriginConnection {
 
     async fn greet(address: &OriginAddress, socket: OriginSocket, has_tls: bool, replication: &str) -> Result<Self> {
         let OriginAddress { user, password, database, .. } = address;
-        let mut connection = Self { socket: if has_tls { socket.encrypt(address).await? } else { socket } };
+        let socket = if has_tls { socket.encrypt(address).await? } else { socket };
+        let mut connection = Self { socket, prepared: Vec::new() };
         let parameters = [("user", &**user), ("database", &**database), ("replication", replication)];
         connection.send(|out| frontend::startup_message(parameters.into_iter().chain(SESSION), out)).await?;
         connection.log_in(user, password.as_bytes()).await.map(|()| connection)
@@ -233,6 +236,16 @@ impl OriginConnection {
             rows.push(texts);
         }
         Ok(rows)
+    }
+
+    /// The same for a query that is asked again and again, and costs the server more to plan than to run.
+    pub async fn query_prepared<const COLUMNS: usize>(&mut self, sql: String) -> Result<Vec<[String; COLUMNS]>> {
+        let number = self.prepared.iter().position(|known| *known == sql).unwrap_or(self.prepared.len());
+        if number == self.prepared.len() {
+            self.execute(&format!("PREPARE silt_{number} AS {sql}")).await?;
+            self.prepared.push(sql);
+        }
+        self.query(&format!("EXECUTE silt_{number}")).await
     }
 
     pub async fn query_one<const COLUMNS: usize>(&mut self, sql: &str) -> Result<[String; COLUMNS]> {

@@ -106,7 +106,7 @@ async fn add_relations(
     );
     let mut keys = BTreeMap::new();
     for [place, oid, schema, name, file, attached_by, of_kind, of_rights, key, is_blank, version] in
-        origin.query(&sql).await?
+        origin.query_prepared(sql).await?
     {
         let found = found.get_mut(number::<usize>(&place)?).ok_or_else(malformed)?;
         let (oid, file) = (number(&oid)?, number(&file)?);
@@ -172,7 +172,7 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
         labels,
         backfill,
         is_unsure,
-    ] in origin.query(&sql).await?
+    ] in origin.query_prepared(sql).await?
     {
         let found = found.get_mut(number::<usize>(&place)?).ok_or_else(malformed)?;
         let table = &mut found.table;

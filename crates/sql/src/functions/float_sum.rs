@@ -38,8 +38,12 @@ pub(super) fn overflow() -> DataFusionError {
 
 /// The rows that are not null and pass the filter, or `None` for all.
 pub(super) fn kept(values: &ArrayRef, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
-    let passed = filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
-    NullBuffer::union(values.nulls(), passed.as_ref()).filter(|kept| kept.null_count() > 0)
+    NullBuffer::union(values.nulls(), passed(filter).as_ref()).filter(|kept| kept.null_count() > 0)
+}
+
+/// The rows that pass the filter, if there is one.
+pub(super) fn passed(filter: Option<&BooleanArray>) -> Option<NullBuffer> {
+    filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()))
 }
 
 /// A total for each group.

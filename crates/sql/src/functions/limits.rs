@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::compute::kernels::concat_elements::concat_elements_dyn;
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::Error;
 use silt_core::error::SqlState;
@@ -28,17 +28,6 @@ pub(super) fn check_size(bytes: usize) -> silt_core::Result<()> {
     }
     scratch::reserve(bytes * LIVE_COPIES).map_err(from_datafusion)
 }
-
-/// `within_memory(value, bytes)`: the value, unless the bytes of the batch's rows add up to too many, or do not fit in
-/// the query's memory.
-pub static WITHIN_MEMORY: LazyUdf = LazyUdf::new(|| {
-    Function::udf("within_memory", Nulls::IfFirstArgumentIs, first_of_two, |call| {
-        let bytes = call.array_as(1, &DataType::Float64)?;
-        let bytes: f64 = bytes.as_primitive::<Float64Type>().iter().flatten().map(|bytes| bytes.max(0.0)).sum();
-        check_size(bytes as usize)?;
-        call.array(0)
-    })
-});
 
 /// `room_to_repeat(array, columns…)`: the array, unless the query has no memory for `unnest` to copy the columns once
 /// for each of its elements.
@@ -104,7 +93,7 @@ pub static RAISE_ERROR: LazyUdf = LazyUdf::new(|| {
 });
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    [&WITHIN_MEMORY, &ROOM_TO_REPEAT, &JOIN_TEXTS, &ONLY_ROW, &RAISE_ERROR].map(|it| Arc::clone(it)).into()
+    [&ROOM_TO_REPEAT, &JOIN_TEXTS, &ONLY_ROW, &RAISE_ERROR].map(|it| Arc::clone(it)).into()
 }
 
 pub fn more_than_one_row() -> Error {

@@ -20,12 +20,14 @@ pub mod json;
 pub mod lazy;
 pub mod limits;
 pub mod lists;
+pub mod measured;
 mod numbers;
 pub mod numeric;
 pub mod overloads;
 pub mod records;
 mod regex;
 mod rowwise;
+pub mod running;
 pub mod signature;
 pub mod sliding;
 pub mod sum;
@@ -41,7 +43,8 @@ use datafusion::arrow::array::{ArrayRef, new_null_array};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
+    Volatility,
 };
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -255,6 +258,13 @@ impl Hash for Function {
 impl fmt::Debug for Function {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name)
+    }
+}
+
+fn literal_text(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Cast(cast) if cast.field.data_type().is_string() => literal_text(&cast.expr),
+        _ => expr.as_literal()?.try_as_str()?,
     }
 }
 

@@ -83,6 +83,11 @@ fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
             } else if tokens.eat("shard_column =") {
                 new.options.shard_column = Some(tokens.string()?);
                 refuse(new.options.shard_column.as_deref() == Some(""), "a shard_column with no name")?;
+            } else if kind == SourceKind::Kafka && tokens.eat("inexact_values =") {
+                new.options.allows_inexact_values = tokens.eat("true");
+                if !new.options.allows_inexact_values {
+                    tokens.expect("false")?;
+                }
             } else if kind == SourceKind::Kafka {
                 new.options.has_binary_decimals = Some(parse_decimal_mode(tokens)?);
             } else if tokens.eat("unlimited_wal = true") {
@@ -99,7 +104,9 @@ fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
 
 /// Returns whether it is Debezium's `precise`.
 fn parse_decimal_mode(tokens: &mut Tokens) -> Result<bool> {
-    let wrong = tokens.expected("schema = '…', shard_column = '…', or decimal_handling_mode = 'precise' or 'string'");
+    let wrong = tokens.expected(
+        "schema = '…', shard_column = '…', inexact_values = true, or decimal_handling_mode = 'precise' or 'string'",
+    );
     match tokens.eat("decimal_handling_mode =").then(|| tokens.string()).transpose()?.as_deref() {
         Some("precise") => Ok(true),
         Some("string") => Ok(false),

@@ -30,7 +30,6 @@ use super::threads::DiskThreads;
 
 /// There are as many threads again for writes, so a read never queues behind one.
 const READ_THREADS: usize = 4;
-const BACKLOG_PAUSE: Duration = Duration::from_millis(50);
 const REMOVAL_STEP_BYTES: u64 = 16 << 20;
 const REMOVAL_PAUSE: Duration = Duration::from_millis(50);
 
@@ -105,13 +104,7 @@ impl ObjectCopies {
         let copy = Arc::new(CopyFile { path, size_bytes, remover: self.remover.clone() });
         let append = |offset: u64, piece: Bytes| {
             let copy = copy.clone();
-            async move {
-                while disk::is_behind() {
-                    tokio::time::sleep(BACKLOG_PAUSE).await;
-                }
-                let write = move || copy.write_at(offset, &piece).map(|()| offset + piece.len() as u64);
-                self.call_disk(&self.writes, write).await
-            }
+            self.call_disk(&self.writes, move || copy.write_at(offset, &piece).map(|()| offset + piece.len() as u64))
         };
         assert_eq!(pieces.try_fold(0, append).await?, size_bytes, "the pieces are the whole object");
         self.copies.lock().insert(name, copy);
@@ -165,7 +158,7 @@ impl CopyFile {
     /// A copy need not survive a crash, so it is never synced.
     fn write_at(&self, offset: u64, piece: &[u8]) -> std::io::Result<()> {
         let file = File::options().write(true).create(offset == 0).truncate(false).open(&self.path)?;
-        file.spill_at(offset, piece)
+        disk::write_through(&file, offset, piece)
     }
 }
 

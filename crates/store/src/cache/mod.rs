@@ -147,6 +147,15 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         }
     }
 
+    /// Brings a value from the disk into memory, unless that would evict another.
+    pub async fn read_back(&self, key: K) {
+        if let Some(disk) = self.0.disk.as_ref().filter(|_| !self.is_in_memory(&key) && self.has_memory_for(0))
+            && let Some(value) = disk.read(&key).await
+        {
+            self.0.memory.insert(key, value);
+        }
+    }
+
     /// Whether it is in memory or, probably, on disk. This does not count as a use.
     pub fn contains(&self, key: &K) -> bool {
         self.0.memory.contains_key(key) || self.0.disk.as_ref().is_some_and(|disk| disk.may_hold(key))
@@ -194,10 +203,15 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         self.0.memory.peek(key).map(|value| value.weight_bytes() as u64)
     }
 
-    /// Whether inserting this many bytes would lose nothing. A twentieth is kept free, because shards fill unevenly. What
-    /// memory evicts is not lost if there is a disk, and then the caller must keep its own count.
+    /// Whether inserting this many bytes would lose nothing. What memory evicts is not lost if there is a disk, and then the
+    /// caller must keep its own count.
     pub fn has_room_for(&self, size_bytes: u64) -> bool {
-        self.0.disk.is_some() || self.memory_bytes() + size_bytes < self.0.memory.capacity() / 20 * 19
+        self.0.disk.is_some() || self.has_memory_for(size_bytes)
+    }
+
+    /// A twentieth is kept free, because shards fill unevenly.
+    fn has_memory_for(&self, size_bytes: u64) -> bool {
+        self.memory_bytes() + size_bytes < self.0.memory.capacity() / 20 * 19
     }
 
     /// Frees the memory of a value that nobody will ask for again.
@@ -290,7 +304,10 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
 impl<K: CacheKey, V: Cached> Tiers<K, V> {
     fn insert(&self, key: K, value: V) {
         let lasts = self.disk.as_ref().is_some_and(|disk| (disk.lasts)(&key));
-        self.memory.insert(key, value);
+        let mut evicted = self.memory.insert_with_lifecycle(key.clone(), value);
+        // A value that has only been replaced by its equal is reported too.
+        evicted.retain(|(evicted, _)| *evicted != key || !self.memory.contains_key(&key));
+        ToDisk::send(self.disk.as_deref(), evicted);
         self.may_have_unsaved.fetch_or(lasts, Relaxed);
     }
 }
@@ -392,7 +409,13 @@ impl<K: CacheKey, V: Cached> Lifecycle<K, V> for ToDisk<K, V> {
     }
 
     fn end_request(&self, evicted: Self::RequestState) {
-        if let Some(disk) = &self.0 {
+        Self::send(self.0.as_deref(), evicted);
+    }
+}
+
+impl<K: CacheKey, V: Cached> ToDisk<K, V> {
+    fn send(disk: Option<&Spill<K, V>>, evicted: Vec<(K, V)>) {
+        if let Some(disk) = disk {
             evicted.into_iter().for_each(|(key, value)| disk.enqueue(key, value, WriteCause::Evicted));
         }
     }

@@ -19,7 +19,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut};
-use silt_host::disk::{DiskFile, WRITE_BACK_BYTES, check_headroom};
+use silt_host::disk::{DiskFile, WRITE_BACK_BYTES, check_headroom, write_back_soon};
 use xxhash_rust::xxh3::xxh3_64;
 
 const CHECKSUM_BYTES: usize = 8;
@@ -170,7 +170,7 @@ impl OpenSegment {
         self.end += place.length;
         self.room_bytes -= room_bytes(record.len());
         if u64::from(self.end - self.written_back) >= WRITE_BACK_BYTES {
-            self.records.write_back_later(self.written_back.into()..self.end.into());
+            write_back_soon(&self.records, self.written_back.into()..self.end.into());
             self.written_back = self.end;
         }
         Ok(place)

@@ -152,6 +152,18 @@ async fn any_size_works_and_is_kept_to() {
 }
 
 #[tokio::test]
+async fn a_value_that_is_inserted_again_has_not_been_evicted() {
+    for (memory_bytes, reaches_the_disk) in [(1 << 20, false), (0, true)] {
+        let folder = tempfile::tempdir().unwrap();
+        let Reader { cache, .. } = Reader::open(folder.path(), memory_bytes, 16 << 20);
+        cache.insert(1, value(1));
+        cache.insert(1, value(1));
+        cache.remove(&1);
+        assert_eq!(cache.contains(&1), reaches_the_disk);
+    }
+}
+
+#[tokio::test]
 async fn the_disk_holds_what_memory_cannot_and_damage_is_only_a_miss() {
     let folder = tempfile::tempdir().unwrap();
     let reader = Reader::open(folder.path(), 200_000, 16 << 20);

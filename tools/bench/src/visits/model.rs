@@ -3,10 +3,13 @@
 //! The stream is a sequence of numbered *batches*, and batch 0 is the preload. A batch adds some visits, updates those that
 //! were added a few batches earlier, and updates a slice of the preloaded ones. One update in twenty is a delete, and the
 //! visit's next update brings it back. So the whole table after any batch can be computed without replaying anything.
+//!
+//! Each visit belongs to one of a few *sources*, and each source commits its own share of a batch.
+
+use std::time::Duration;
 
 use chrono::DateTime;
 use rand::RngCore;
-use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::workload::random::{Purpose, SplitMix, scatter};
@@ -14,12 +17,21 @@ use crate::workload::text::NULL;
 
 pub const SITES: u32 = 300;
 pub const REPORTS: u64 = 200;
-pub const COLUMNS: &str = "visit_id, site, visitor, url, referrer, pages, revenue, is_bot, last_seen";
+pub const SOURCES: usize = 8;
+const BATCHES_PER_SECOND: u64 = 10;
+pub const BATCH_INTERVAL: Duration = Duration::from_millis(1000 / BATCHES_PER_SECOND);
+pub const COLUMNS: &str =
+    "visit_id, site, visitor, url, referrer, pages, revenue, is_bot, duration_ms, properties, last_seen";
+/// In the order of their names.
+pub const SYSTEMS: [&str; 5] = ["android", "ios", "linux", "macos", "windows"];
 /// A new visit is updated this many batches after it was added.
 const UPDATE_LAGS: [u64; 3] = [1, 5, 30];
 /// The Unix time of the preload's end. Each batch is a second later than the one before.
 const START: u64 = 1_800_000_000;
 const PRELOADED_SECONDS: u64 = 86_400;
+
+/// The last batch of each source.
+pub type Progress = [u64; SOURCES];
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Model {
@@ -30,19 +42,38 @@ pub struct Model {
 }
 
 /// One version of a visit. Its texts are kept as the numbers that they are made from.
+#[derive(Clone, Copy)]
 pub struct Visit {
     pub id: u128,
     pub site: u32,
     pub visitor: Option<u32>,
     pub page: u32,
-    pub referrer_host: Option<u32>,
-    pub pages: u64,
-    pub revenue_cents: Option<u64>,
+    pub referrer_host: Option<u8>,
+    pub pages: u8,
+    pub revenue_cents: Option<u32>,
     pub is_bot: bool,
+    pub duration_ms: u32,
+    pub is_dark: bool,
+    pub system: u8,
+    pub system_version: u8,
+    pub scrolled_percent: u8,
     pub last_seen: u64,
 }
 
 impl Model {
+    pub fn new(seed: u64, preloaded: u64, changes_per_second: u64) -> Self {
+        let changes_for_each_added = 1 + UPDATE_LAGS.len() as u64 + 2;
+        Self {
+            seed,
+            preloaded,
+            added_by_batch: changes_per_second.div_ceil(BATCHES_PER_SECOND * changes_for_each_added),
+        }
+    }
+
+    pub fn source_of(number: u64) -> usize {
+        (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize % SOURCES
+    }
+
     pub fn visitors(&self) -> u32 {
         (self.preloaded / 5) as u32
     }
@@ -52,19 +83,21 @@ impl Model {
     }
 
     /// The preloaded visits are updated in turn, over this many batches.
-    fn sweep_batches(&self) -> u64 {
+    pub fn sweep_batches(&self) -> u64 {
         self.preloaded / (2 * self.added_by_batch)
     }
 
-    /// The numbers of the visits that a batch after the preload changes.
-    pub fn changed_by(&self, batch: u64) -> impl Iterator<Item = u64> {
+    /// The numbers of the visits that a source changes in a batch after the preload.
+    pub fn changed_by(&self, source: usize, batch: u64) -> impl Iterator<Item = u64> {
         let added_by = |batch: u64| {
             let first = self.preloaded + (batch - 1) * self.added_by_batch;
             first..first + self.added_by_batch
         };
         let lags = [0].into_iter().chain(UPDATE_LAGS).filter(move |&lag| lag < batch);
         let swept = ((batch - 1) % self.sweep_batches()..self.preloaded).step_by(self.sweep_batches() as usize);
-        lags.flat_map(move |lag| added_by(batch - lag)).chain(swept)
+        lags.flat_map(move |lag| added_by(batch - lag))
+            .chain(swept)
+            .filter(move |&number| Self::source_of(number) == source)
     }
 
     /// The last batch up to `batch` that changed a visit, or `None` if it has not been added yet.
@@ -82,15 +115,25 @@ impl Model {
         let changed = self.last_change(number, batch)?;
         let mut fixed = SplitMix::new(self.seed, Purpose::Visit, number, 0);
         let mut own = SplitMix::new(self.seed, Purpose::VisitVersion, number, changed);
+        let visitor = (!fixed.one_in(10)).then(|| fixed.below(self.visitors().into()) as u32);
+        let site_rank = match visitor.filter(|_| !fixed.one_in(5)) {
+            Some(visitor) => SplitMix::new(self.seed, Purpose::Visit, visitor.into(), 1).zipf(SITES),
+            None => fixed.zipf(SITES),
+        };
         let visit = Visit {
             id: self.id_of(number),
-            site: scatter(fixed.zipf(SITES), SITES),
-            visitor: (!fixed.one_in(10)).then(|| fixed.below(self.visitors().into()) as u32),
-            referrer_host: (!fixed.one_in(3)).then(|| fixed.zipf(40)),
+            site: scatter(site_rank, SITES),
+            visitor,
+            referrer_host: (!fixed.one_in(3)).then(|| fixed.zipf(40) as u8),
             is_bot: fixed.one_in(25),
+            is_dark: fixed.one_in(3),
+            system: fixed.below(SYSTEMS.len() as u64) as u8,
+            system_version: fixed.below(30) as u8,
             page: own.zipf(self.visitors()),
-            pages: 1 + own.below(9),
-            revenue_cents: own.one_in(8).then(|| own.cents().into()),
+            pages: 1 + own.below(9) as u8,
+            revenue_cents: own.one_in(8).then(|| own.cents()),
+            duration_ms: 20 * own.cents() + own.below(20) as u32,
+            scrolled_percent: own.below(101) as u8,
             last_seen: if changed == 0 { START - own.below(PRELOADED_SECONDS) } else { Self::time_of(changed) },
         };
         Some((visit, changed > 0 && own.one_in(20)))
@@ -98,12 +141,6 @@ impl Model {
 
     pub fn live(&self, number: u64, batch: u64) -> Option<Visit> {
         self.version(number, batch).filter(|(_, is_deleted)| !is_deleted).map(|(visit, _)| visit)
-    }
-
-    /// The whole table after a batch.
-    pub fn table(&self, batch: u64) -> impl ParallelIterator<Item = Visit> {
-        let numbers = 0..self.preloaded + batch * self.added_by_batch;
-        numbers.into_par_iter().filter_map(move |number| self.live(number, batch))
     }
 
     /// The low half is the number, scattered one to one, so no two are equal.
@@ -124,6 +161,21 @@ impl Model {
 }
 
 impl Visit {
+    /// The start of the hour in which it was last seen.
+    pub fn hour(&self) -> u64 {
+        self.last_seen / 3600 * 3600
+    }
+
+    fn properties(&self) -> String {
+        format!(
+            r#"{{"theme": "{}", "device": {{"os": "{}", "version": {}}}, "scrolled": {}}}"#,
+            if self.is_dark { "dark" } else { "light" },
+            SYSTEMS[usize::from(self.system)],
+            self.system_version,
+            self.scrolled_percent
+        )
+    }
+
     /// Its [`COLUMNS`], as `COPY` and a query both spell them.
     pub fn line(&self) -> String {
         let referrer = self.referrer_host.map(|host| format!("https://{}/from/{:x}", host_name(host), self.id as u16));
@@ -134,8 +186,10 @@ impl Visit {
             url(self.page),
             or_null(referrer),
             self.pages.to_string(),
-            or_null(self.revenue_cents.map(money)),
+            or_null(self.revenue_cents.map(|cents| money(cents.into()))),
             boolean(self.is_bot).to_owned(),
+            self.duration_ms.to_string(),
+            self.properties(),
             timestamp(self.last_seen),
         ];
         fields.join("\t")
@@ -166,7 +220,7 @@ pub fn url(page: u32) -> String {
 }
 
 /// Hosts sort as their numbers do.
-pub fn host_name(host: u32) -> String {
+pub fn host_name(host: u8) -> String {
     format!("search-{host:02}.example.org")
 }
 
@@ -194,7 +248,7 @@ mod tests {
     fn a_batch_lists_exactly_the_visits_that_it_changes() {
         let model = Model { seed: 1, preloaded: 103, added_by_batch: 4 };
         for batch in 1..50 {
-            let mut listed = Vec::from_iter(model.changed_by(batch));
+            let mut listed = Vec::from_iter((0..SOURCES).flat_map(|source| model.changed_by(source, batch)));
             listed.sort_unstable();
             let changed = (0..400).filter(|&number| model.last_change(number, batch) == Some(batch));
             assert_eq!(listed, Vec::from_iter(changed), "batch {batch}");

@@ -154,7 +154,7 @@ impl Tile {
 }
 
 /// The time until the next of some arrivals that come at random.
-pub(super) fn poisson_gap(random: &mut SplitMix, per_second: f64) -> Micros {
+pub fn poisson_gap(random: &mut SplitMix, per_second: f64) -> Micros {
     (-(1.0 - random.unit()).ln() / per_second * 1e6) as Micros
 }
 

@@ -48,8 +48,8 @@ use datafusion_proto::bytes::physical_plan_to_bytes_with_extension_codec;
 use futures::{TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use silt_join::JoinOutputExec;
 use silt_scan::fused::FusedExec;
-use silt_scan::join_output::JoinOutputExec;
 use silt_scan::known_order::KnownOrderExec;
 use silt_scan::leaf::{ScanExec, ScanSpec};
 use silt_sql::error::to_datafusion;
@@ -68,6 +68,7 @@ use super::worker_set::WorkerSet;
 use crate::Plan;
 use crate::explain::{ShownOperator, WorkerReport};
 use crate::sorts::ExternalSortExec;
+use crate::windows::TopRowsExec;
 
 /// Puts a [`GatherExec`] in place of each scan that is spread, together with the operators above it that can run on the
 /// same node. Returns `None` if the rows of some scan have to be shuffled between workers.
@@ -176,6 +177,7 @@ fn divided_scan<'a>(plan: &'a Plan, workers: &WorkerSet) -> Option<&'a Arc<ScanS
             || plan.is::<LocalLimitExec>()
             || plan.is::<JoinOutputExec>()
             || plan.is::<KnownOrderExec>()
+            || plan.is::<TopRowsExec>()
     };
     if !is_indifferent {
         return None;

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::physical_plan::metrics::ExecutionPlanMetricsSet;
 use datafusion_distributed::grpc::{BoxCloneSyncChannel, create_worker_client};
 use datafusion_distributed::{
@@ -34,8 +35,17 @@ use url::Url;
 
 use crate::distributed::task_root::network_failure;
 
-/// How much of one partition is read from the network ahead of its consumer.
-pub const BUFFER_BYTES: usize = 1 << 20;
+const MAX_BUFFER_BYTES: usize = 1 << 20;
+/// The streams of one shuffle may together take this fraction of a query's memory on the node that reads them.
+const BUFFERS_FRACTION: usize = 16;
+
+/// How much of each of this many streams is read from the network ahead of its consumer. One message always is.
+pub fn buffer_bytes(memory: MemoryLimit, streams: usize) -> usize {
+    match memory {
+        MemoryLimit::Finite(bytes) => (bytes / BUFFERS_FRACTION / streams).clamp(1, MAX_BUFFER_BYTES),
+        _ => MAX_BUFFER_BYTES,
+    }
+}
 
 /// The newest connection to each worker, with the host's keep-alives and `TCP_NODELAY`. Cheap to clone.
 #[derive(Clone)]

@@ -7,6 +7,7 @@
 //!
 //! [`channels`] carries the tasks and their rows, and [`worker`] is the end that runs a task.
 
+mod broadcasts;
 pub(super) mod channels;
 mod limits;
 pub(super) mod worker;
@@ -80,7 +81,8 @@ impl StagePlanner {
             tracing::warn!("running a query on one node, because several would each apply its limit");
             return Ok(plan);
         }
-        staged.transform_down(read_small_tables_in_place)?.data.transform_up(add_task_root).data()
+        let staged = staged.transform_down(read_small_tables_in_place)?.data;
+        broadcasts::as_shuffles(staged, 1)?.data.transform_up(add_task_root).data()
     }
 }
 
@@ -186,8 +188,8 @@ pub fn is_identical_on_every_node(plan: &Plan) -> bool {
     is_deterministic && plan.fetch().is_none() && plan.children().into_iter().all(is_identical_on_every_node)
 }
 
-/// Puts a [`TaskRootExec`] at the top of a stage. A worker replaces a stage's topmost repartition or broadcast with its
-/// own, so ours goes just below those.
+/// Puts a [`TaskRootExec`] at the top of a stage. A worker replaces a stage's topmost repartition with its own, so ours
+/// goes just below that.
 fn add_task_root(plan: Plan) -> Result<Transformed<Plan>> {
     let Some(head) = plan.as_network_boundary().and_then(|boundary| boundary.input_stage().local_plan()).cloned()
     else {
@@ -196,7 +198,7 @@ fn add_task_root(plan: Plan) -> Result<Transformed<Plan>> {
     let with_child = |parent: Plan, child| {
         parent.replace_children(vec![child], ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))
     };
-    let rooted = if head.is::<RepartitionExec>() || head.is::<BroadcastExec>() {
+    let rooted = if head.is::<RepartitionExec>() {
         with_child(head.clone(), TaskRootExec::over(head.children()[0].clone()))?
     } else {
         TaskRootExec::over(head)

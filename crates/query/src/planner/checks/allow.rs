@@ -15,9 +15,8 @@ use silt_core::{Error, Result};
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::walk;
-
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{last_name, name_of, outcome};
+use silt_syntax::nodes::{last_name, name_of, outcome};
+use silt_syntax::parse::too_complex;
 
 /// The most nodes that a plan may have. In a chain of views that each name the previous one twice, every view doubles the
 /// plan, and the optimiser cannot be interrupted.

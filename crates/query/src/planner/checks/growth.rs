@@ -18,10 +18,9 @@ use itertools::Itertools;
 use silt_sql::error::to_datafusion;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::walk::{Tree, walk, walk_expressions};
-
-use crate::planner::tree::names;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{integer_in, last_name, name_of};
+use silt_syntax::names;
+use silt_syntax::nodes::{integer_in, last_name, name_of};
+use silt_syntax::parse::too_complex;
 
 /// A plan's expressions may grow to this many times their size, and by this many nodes besides.
 const MAX_GROWTH: u64 = 8;
@@ -32,7 +31,9 @@ const NODE_BYTES: u64 = 100;
 const MAX_ADDED_NODES: u64 = 50;
 /// A condition is not moved if that would add more nodes to it than this.
 const MAX_MOVED_NODES: u64 = 500;
-/// DataFusion checks this many nodes of a plan in about a minute.
+/// DataFusion checks this many nodes of a plan in about 15 ms.
+const QUICKLY_CHECKED_NODES: u64 = 1 << 16;
+/// It would check this many in 25 levels of small subqueries.
 const MAX_CHECKED_NODES: u64 = 1 << 28;
 /// This many take about five seconds.
 const MAX_PARTITION_CALLS: usize = 200;
@@ -164,10 +165,11 @@ fn weight_of(expr: &ast::Expr) -> u64 {
     if let ast::Expr::Value(value) = expr { 1 + value.to_string().len() as u64 / NODE_BYTES } else { 1 }
 }
 
-/// Refuses subqueries that are nested too deeply for DataFusion to check a plan that has them. It goes through each subquery
-/// twice for each one that encloses it, and cannot be stopped meanwhile.
-pub(crate) fn check_subqueries(plan: &LogicalPlan) -> Result<()> {
-    if checked_nodes(plan)? > MAX_CHECKED_NODES { Err(to_datafusion(too_complex())) } else { Ok(()) }
+/// Whether subqueries are nested [too deeply](crate::planner::workarounds::deep_subqueries) for DataFusion to check the plan whole.
+/// Those that are far deeper still are refused.
+pub(crate) fn is_slow_to_check(plan: &LogicalPlan) -> Result<bool> {
+    let nodes = checked_nodes(plan)?;
+    if nodes > MAX_CHECKED_NODES { Err(to_datafusion(too_complex())) } else { Ok(nodes > QUICKLY_CHECKED_NODES) }
 }
 
 /// Refuses a window with too many aggregates of whole partitions. DataFusion takes each for one more order of the rows, and compares

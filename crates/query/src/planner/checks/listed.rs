@@ -20,8 +20,7 @@ use silt_sql::functions::signature::Type;
 use silt_sql::types::PgType;
 use silt_sql::types::declared::column_type;
 use silt_sql::walk::walk;
-
-use crate::planner::tree::syntax::{call, flow, is_mark, last_name, outcome, take};
+use silt_syntax::nodes::{call, flow, is_mark, last_name, outcome, take};
 
 /// What the name of a call begins with, if it stands for an operator before its operand.
 pub(crate) const PREFIX_OPERATOR: &str = "operator ";

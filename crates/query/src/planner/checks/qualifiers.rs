@@ -13,9 +13,8 @@ use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
 use silt_sql::walk::{Tree, walk};
-
-use crate::planner::tree::columns::{factors_of, label};
-use crate::planner::tree::syntax::{flow, name_of, outcome};
+use silt_syntax::columns::{factors_of, label};
+use silt_syntax::nodes::{flow, name_of, outcome};
 
 /// `find` gives the user's table or view that a name means.
 pub fn check_qualifiers(tree: &impl Tree, find: &dyn Fn(&WrittenName) -> Option<RelationName>) -> Result<()> {

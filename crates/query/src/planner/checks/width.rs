@@ -10,11 +10,10 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{Expr, OrderBy, OrderByKind, Query, Select, Visitor, WindowType};
 use silt_core::{Error, Result};
 use silt_sql::walk::walk;
-
-use crate::planner::tree::columns::NameLookup;
-use crate::planner::tree::names;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{last_name, outcome};
+use silt_syntax::columns::NameLookup;
+use silt_syntax::names;
+use silt_syntax::nodes::{last_name, outcome};
+use silt_syntax::parse::too_complex;
 
 /// Windows that differ only in their frames count as one.
 const MAX_WINDOWS: usize = 300;

@@ -13,11 +13,10 @@ use datafusion::common::{Column, DFSchema, NullEquality, Result, not_impl_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::functions_aggregate::expr_fn::count;
-use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Filter, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-    Projection, SortExpr, TableScan, Window, WindowFrame, binary_expr, cast, lit,
+    Projection, TableScan, binary_expr, cast, lit,
 };
 use silt_core::Error;
 use silt_core::error::SqlState;
@@ -25,6 +24,7 @@ use silt_exec::materialized::Materialized;
 use silt_sql::error::to_datafusion;
 
 use super::references::{draws_for_each_row, each_subexpression, free_references, scalar_subquery};
+use crate::planner::numbering::numbered;
 use crate::planner::workarounds::barriers;
 use crate::system::shows_the_present;
 
@@ -209,6 +209,8 @@ fn is_repeatable(plan: &LogicalPlan) -> bool {
 /// Whether a node is sure to give the same rows each time, if its inputs and its subqueries do.
 pub(crate) fn is_repeatable_step(plan: &LogicalPlan) -> bool {
     const EXACT: [&str; 7] = ["count", "min", "max", "float_min", "float_max", "bool_and", "bool_or"];
+    const EXACT_BUT_FOR_FLOATS: [&str; 8] =
+        ["sum", "avg", "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop"];
     let mut is_sure = match plan {
         LogicalPlan::Limit(_) => barriers::behind(plan).is_some(),
         LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => false,
@@ -218,7 +220,8 @@ pub(crate) fn is_repeatable_step(plan: &LogicalPlan) -> bool {
     each_subexpression(plan, |expr| match expr {
         Expr::AggregateFunction(call) => {
             let is_float = |value: &Expr| value.get_type(plan.inputs()[0].schema()).is_ok_and(|ty| ty.is_floating());
-            let is_exact_sum = ["sum", "avg"].contains(&call.func.name()) && !call.params.args.iter().any(is_float);
+            let is_exact_sum =
+                EXACT_BUT_FOR_FLOATS.contains(&call.func.name()) && !call.params.args.iter().any(is_float);
             is_sure &= is_exact_sum || EXACT.contains(&call.func.name());
         }
         other => is_sure &= !other.is_volatile_node(),
@@ -240,19 +243,6 @@ fn materialized(rows: LogicalPlan, names: &FreshNames) -> Result<LogicalPlan> {
     let scan = LogicalPlanBuilder::scan(names.fresh("rows"), table, None)?.build()?;
     let columns = scan.schema().columns();
     relabelled(scan, columns, &schema, Vec::new())
-}
-
-/// Adds a column that numbers the rows of each partition from 1.
-pub(super) fn numbered(
-    rows: LogicalPlan,
-    partition: Vec<Expr>,
-    order: Vec<SortExpr>,
-    name: &str,
-) -> Result<LogicalPlan> {
-    let Expr::WindowFunction(mut call) = row_number() else { unreachable!("it is a window function") };
-    call.params.window_frame = WindowFrame::new((!order.is_empty()).then_some(true));
-    (call.params.partition_by, call.params.order_by) = (partition, order);
-    Window::try_new(vec![Expr::WindowFunction(call).alias(name)], Arc::new(rows)).map(LogicalPlan::Window)
 }
 
 pub(super) fn column(name: &str) -> Expr {

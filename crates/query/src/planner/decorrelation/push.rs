@@ -20,10 +20,9 @@ use datafusion::logical_expr::{
 use silt_sql::functions::arrays::ORDINALS;
 use silt_sql::plan_walk::Walk;
 
-use super::domain::{
-    Domain, FreshNames, column, columns_of, filtered, is_work_table, joined, numbered, projected, relabelled,
-};
+use super::domain::{Domain, FreshNames, column, columns_of, filtered, is_work_table, joined, projected, relabelled};
 use super::references::{self, as_lateral, is_correlated, is_lateral};
+use crate::planner::numbering::numbered;
 use crate::planner::rewrite::each_expr;
 use crate::planner::workarounds::ordering::missing_order;
 

@@ -26,13 +26,13 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::{Tree, walk_mut};
+use silt_syntax::columns::{MergedType, NameLookup, VisibleColumns, condition_of, label, merging};
+use silt_syntax::names;
+use silt_syntax::nodes::{flow, last_name, name_of, null, outcome, quoted, take};
+use silt_syntax::outlines::{outline, shape_of};
 
 use super::result_names::{bare_name, list_group_keys, selects_of};
 use super::{join_aliases, set_returning, wildcards};
-use crate::planner::tree::columns::{MergedType, NameLookup, VisibleColumns, condition_of, label, merging};
-use crate::planner::tree::names;
-use crate::planner::tree::outlines::{outline, shape_of};
-use crate::planner::tree::syntax::{flow, last_name, name_of, null, outcome, quoted, take};
 
 /// A query whose columns cannot be listed is not refused here.
 pub(crate) fn refuse(query: &Query, relations: &dyn NameLookup) -> Result<()> {

@@ -4,12 +4,12 @@ use datafusion::sql::sqlparser::ast::{self, CharacterLength, DataType, ExactNumb
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Numeric, Result};
 use silt_sql::types::declared::{MAX_NAME_BYTES, column_type, limit_precision};
+use silt_syntax::nodes::{
+    PADDED_MARK, arguments, call, cast, data_type, last_name, literal, number, string, string_in, take,
+};
 
 use super::{containers, times};
 use crate::planner::numbers::decimal_digits;
-use crate::planner::tree::syntax::{
-    PADDED_MARK, arguments, call, cast, data_type, last_name, literal, number, string, string_in, take,
-};
 use crate::system::OID_ALIASES;
 
 /// PostgreSQL's limit for the precision that a type may declare.

@@ -12,11 +12,9 @@ use datafusion::sql::sqlparser::ast::{
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::{walk_expressions, walk_mut};
+use silt_syntax::nodes::{MAX_COPIED_BYTES, arguments, call, cast, flow, last_name, literal, outcome, quoted, take};
+use silt_syntax::parse::{parse, too_complex};
 
-use crate::planner::tree::parse::{parse, too_complex};
-use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, arguments, call, cast, flow, last_name, literal, outcome, quoted, take,
-};
 use crate::system::relation_argument;
 
 const DELTA_OF_TABLE: &str = r#"

@@ -16,8 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_sql::functions::aggregates::collected::{JOINED_PAIRS, TOTAL_IN_ORDER, WITH_SEPARATOR};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
-
-use crate::planner::tree::syntax::{
+use silt_syntax::nodes::{
     arguments, call, case_when, derived, last_name, literal, name_of, narrow, quoted, select_from, string, string_in,
     take,
 };

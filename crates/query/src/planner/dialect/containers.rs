@@ -6,12 +6,12 @@ use datafusion::sql::sqlparser::ast::{
 };
 use silt_core::{Error, Result};
 use silt_sql::types::convert::array_items;
-
-use super::set_returning;
-use crate::planner::tree::syntax::{
+use silt_syntax::nodes::{
     ELEMENT_MARK, arguments, binary, call, case_when, cast, data_type, derived, last_name, literal, mark_as, number,
     quoted, select_from, select_of, string, string_in, take,
 };
+
+use super::set_returning;
 
 /// Changes `expr` in place, or returns what to put there.
 pub(crate) fn respell(expr: &mut Expr) -> Result<Option<Expr>> {

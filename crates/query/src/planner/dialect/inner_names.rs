@@ -5,9 +5,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{GroupByExpr, Query, Select, SelectItem, TableFactor, Visitor};
 use silt_sql::walk::walk;
-
-use crate::planner::tree::columns::VisibleColumns;
-use crate::planner::tree::syntax::name_of;
+use silt_syntax::columns::VisibleColumns;
+use silt_syntax::nodes::name_of;
 
 /// `None` if the columns of one of its tables cannot be listed.
 pub(super) fn of(query: &Query, lister: &mut VisibleColumns<'_>) -> Option<HashSet<String>> {

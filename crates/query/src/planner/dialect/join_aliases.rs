@@ -6,8 +6,7 @@
 
 use datafusion::sql::sqlparser::ast::{SelectItem, SetExpr, TableFactor, TableWithJoins};
 use silt_core::Result;
-
-use crate::planner::tree::syntax::select_of;
+use silt_syntax::nodes::select_of;
 
 pub(super) fn respell(factor: &mut TableFactor) -> Result<()> {
     let TableFactor::NestedJoin { table_with_joins: join, alias: alias @ Some(_) } = factor else { return Ok(()) };

@@ -12,10 +12,9 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::HIDDEN_KEY;
 use silt_sql::walk::{walk, walk_expressions, walk_mut};
-
-use crate::planner::tree::columns::{NameLookup, factors_of, label, renamed};
-use crate::planner::tree::names;
-use crate::planner::tree::syntax::{last_name, literal, name_of, quoted};
+use silt_syntax::columns::{NameLookup, factors_of, label, renamed};
+use silt_syntax::names;
+use silt_syntax::nodes::{last_name, literal, name_of, quoted};
 
 /// The alias of a table in the subquery that shows it to a view with the columns that it had before an `ALTER`. That
 /// subquery keeps the table's key.

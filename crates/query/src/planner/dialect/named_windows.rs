@@ -13,10 +13,9 @@ use datafusion::sql::sqlparser::ast::{
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::{walk, walk_mut};
-
-use crate::planner::tree::columns::NameLookup;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{MAX_COPIED_BYTES, binary, call, last_name, name_of, number};
+use silt_syntax::columns::NameLookup;
+use silt_syntax::nodes::{MAX_COPIED_BYTES, binary, call, last_name, name_of, number};
+use silt_syntax::parse::too_complex;
 
 #[derive(Default)]
 pub(super) struct NamedWindows(HashMap<String, WindowSpec>);

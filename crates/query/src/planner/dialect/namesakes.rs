@@ -21,11 +21,10 @@ use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
 use silt_sql::walk::{walk, walk_mut};
-
-use crate::planner::tree::enclosed_wildcards::keep_wildcards_closed;
-use crate::planner::tree::parse::parse_stored;
-use crate::planner::tree::scopes::Scopes;
-use crate::planner::tree::syntax::{flow, name_of, outcome, quoted};
+use silt_syntax::enclosed_wildcards::keep_wildcards_closed;
+use silt_syntax::nodes::{flow, name_of, outcome, quoted};
+use silt_syntax::parse::parse_stored;
+use silt_syntax::scopes::Scopes;
 
 /// The target of an `UPDATE` has an alias in the query that finds its rows, so it no longer has a schema there. That query
 /// puts this before the schema of a column that may be the target's. No statement can spell it.

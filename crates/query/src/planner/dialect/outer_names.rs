@@ -22,11 +22,11 @@ use itertools::Itertools;
 use silt_core::Result;
 use silt_core::names::WrittenName;
 use silt_sql::walk::walk_mut;
+use silt_syntax::columns::{NameLookup, Visible, VisibleColumns, label};
+use silt_syntax::names;
+use silt_syntax::nodes::name_of;
 
 use super::namesakes::give_aliases;
-use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
-use crate::planner::tree::names;
-use crate::planner::tree::syntax::name_of;
 
 /// Writes those names with their tables, and gives an alias to each table that needs one. `schema_of` finds the schema of a
 /// table that is written without one.

@@ -8,8 +8,7 @@ use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, cast};
 use datafusion::sql::sqlparser::ast::{self, Value};
 use silt_sql::functions::casts::NAMED_CAST;
-
-use crate::planner::tree::syntax::{call, literal, null, string_in, take};
+use silt_syntax::nodes::{call, literal, null, string_in, take};
 
 pub(crate) fn hide(values: &mut ast::Values) {
     // DataFusion does find the type of a text and a number.

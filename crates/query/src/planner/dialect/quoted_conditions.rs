@@ -1,9 +1,8 @@
 //! A quoted literal is a boolean where a condition must stand. DataFusion would take it for a text.
 
 use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, Select, UnaryOperator};
-
-use crate::planner::tree::columns::condition_of;
-use crate::planner::tree::syntax::{cast, string_in, take};
+use silt_syntax::columns::condition_of;
+use silt_syntax::nodes::{cast, string_in, take};
 
 /// Casts those of an expression's own operands that need it.
 pub(super) fn read_in_operands(expr: &mut Expr) {

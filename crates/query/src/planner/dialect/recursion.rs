@@ -9,12 +9,9 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{Cte, Expr, ObjectName, Query, SelectItem, SetExpr, Value, With};
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_relations;
-
-use crate::planner::tree::names;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, ROUND_MARK, TERM_MARK, last_name, literal, mark_as, name_of, select_of,
-};
+use silt_syntax::names;
+use silt_syntax::nodes::{MAX_COPIED_BYTES, ROUND_MARK, TERM_MARK, last_name, literal, mark_as, name_of, select_of};
+use silt_syntax::parse::too_complex;
 
 pub(super) fn respell(with: &mut With) -> Result<()> {
     if !with.recursive {

@@ -6,8 +6,7 @@ use datafusion::common::Column;
 use datafusion::logical_expr::{self as logical, LogicalPlan, LogicalPlanBuilder};
 use silt_core::Result;
 use silt_sql::error::from_datafusion;
-
-use crate::planner::tree::names;
+use silt_syntax::names;
 
 /// Gives the results that DataFusion has renamed the names that are `written` for them.
 pub(crate) fn restore(plan: LogicalPlan, written: &[String]) -> Result<LogicalPlan> {

@@ -27,13 +27,13 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::{walk, walk_expressions, walk_expressions_mut, walk_mut};
-
-use super::set_returning::returns_set;
-use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns};
-use crate::planner::tree::names;
-use crate::planner::tree::syntax::{
+use silt_syntax::columns::{NameLookup, Visible, VisibleColumns};
+use silt_syntax::names;
+use silt_syntax::nodes::{
     derived, flow, is_volatile, last_name, literal, name_of, outcome, quoted, select_from, select_of, take,
 };
+
+use super::set_returning::returns_set;
 
 /// `is_view` says whether another query will look for the result's columns by name. A client is shown no suffix.
 pub(crate) fn resolve(query: &mut Query, is_view: bool, relations: &dyn NameLookup) -> Result<()> {

@@ -18,13 +18,13 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Function, Query, Sel
 use silt_core::{Error, Result};
 use silt_sql::functions::lists::LISTS;
 use silt_sql::walk::walk_expressions;
-
-use super::rows::{MAX_COMPARED_FIELDS, fields_of};
-use crate::planner::tree::names;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{
+use silt_syntax::names;
+use silt_syntax::nodes::{
     MAX_COPIED_BYTES, binary, derived, is_volatile, last_name, number, quoted, select_from, take,
 };
+use silt_syntax::parse::too_complex;
+
+use super::rows::{MAX_COMPARED_FIELDS, fields_of};
 
 /// The alias of the subquery. It must have just the columns that the row has.
 pub(super) const LISTED_ROWS: &str = "listed rows";

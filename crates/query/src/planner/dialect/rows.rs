@@ -13,12 +13,12 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_expressions_mut;
-
-use crate::planner::checks::listed::OF_ONE_TYPE;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{
+use silt_syntax::nodes::{
     MAX_COPIED_BYTES, arguments, binary, call, flow, is_volatile, last_name, literal, mark, narrow, outcome, take,
 };
+use silt_syntax::parse::too_complex;
+
+use crate::planner::checks::listed::OF_ONE_TYPE;
 
 /// Each field of a compared row makes the tree deeper.
 pub(crate) const MAX_COMPARED_FIELDS: usize = 32;

@@ -24,14 +24,13 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::{walk, walk_expressions};
-
-use crate::planner::tree::columns::SCALAR_RESULT;
-use crate::planner::tree::names;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{
+use silt_syntax::columns::SCALAR_RESULT;
+use silt_syntax::names;
+use silt_syntax::nodes::{
     MAX_COPIED_BYTES, arguments, binary, call, cast, derived, is_volatile, last_name, name_of, narrow, number, quoted,
     select_from, select_of, string, string_in, take,
 };
+use silt_syntax::parse::too_complex;
 
 /// The functions of one column. Each is listed under its own name.
 const OF_ONE_COLUMN: [&str; 11] = [

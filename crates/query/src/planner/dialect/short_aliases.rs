@@ -5,11 +5,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Query, TableAlias, TableAliasColumnDef, TableFactor, VisitorMut};
 use silt_sql::walk::walk_mut;
+use silt_syntax::columns::{NameLookup, VisibleColumns};
+use silt_syntax::names::repeated;
+use silt_syntax::nodes::{name_of, quoted};
 
 use super::row_in::LISTED_ROWS;
-use crate::planner::tree::columns::{NameLookup, VisibleColumns};
-use crate::planner::tree::names::repeated;
-use crate::planner::tree::syntax::{name_of, quoted};
 
 /// An alias is left as it is if its table's columns cannot be listed.
 pub(crate) fn complete(query: &mut Query, is_view: bool, relations: &dyn NameLookup) {

@@ -17,6 +17,13 @@ use silt_exec::statement::StatementValues;
 use silt_sql::types::convert::array_items;
 use silt_sql::types::declared::column_type;
 use silt_sql::walk::walk_mut;
+use silt_syntax::names;
+use silt_syntax::nodes::{
+    CELL_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, POSITIVE_MARK, arguments, binary, call, cast, data_type,
+    flow, has_mark, integer_in, is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number,
+    operator, outcome, string, string_in, take,
+};
+use silt_syntax::parse::too_complex;
 
 use super::casts::{item_type, normalise_type, numeric, respell_cast, uncast_varchars};
 use super::named_windows::{self, NamedWindows};
@@ -25,13 +32,6 @@ use super::{
     times,
 };
 use crate::planner::checks::listed;
-use crate::planner::tree::names;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{
-    CELL_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, POSITIVE_MARK, arguments, binary, call, cast, data_type,
-    flow, has_mark, integer_in, is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number,
-    operator, outcome, string, string_in, take,
-};
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
     outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))

@@ -24,11 +24,8 @@ use silt_sql::types::input::time::{Qualifier, interval};
 use silt_sql::types::interval::Interval;
 use silt_sql::types::unit::Unit;
 use silt_sql::walk::{Tree, walk_mut};
-
-use crate::planner::tree::names;
-use crate::planner::tree::syntax::{
-    arguments, binary, call, cast, last_name, literal, name_of, number, string, string_in, take,
-};
+use silt_syntax::names;
+use silt_syntax::nodes::{arguments, binary, call, cast, last_name, literal, name_of, number, string, string_in, take};
 
 pub(super) const INSTANT_FORMAT: &str = "%F %T%.6f+00";
 const CLOCK: &str = "clock_timestamp";

@@ -26,16 +26,16 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::{Error, HIDDEN_KEY, Result};
 use silt_sql::walk::{walk, walk_expressions_mut, walk_mut};
+use silt_syntax::columns::{NameLookup, Visible, VisibleColumns, columns_before, label};
+use silt_syntax::names;
+use silt_syntax::nodes::{
+    arguments, call, cast, flow, is_volatile, last_name, name_of, outcome, quoted, select_from, string, string_in, take,
+};
+use silt_syntax::scopes::Scopes;
 
 use super::key_groups::{PRESENCE_COLUMN, shows_altered_table};
 use super::namesakes::as_written;
 use super::{inner_names, rows};
-use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, columns_before, label};
-use crate::planner::tree::names;
-use crate::planner::tree::scopes::Scopes;
-use crate::planner::tree::syntax::{
-    arguments, call, cast, flow, is_volatile, last_name, name_of, outcome, quoted, select_from, string, string_in, take,
-};
 
 const ROW_COLUMN: &str = "whole row";
 const JSON_COLUMN: &str = "row as json";

@@ -21,12 +21,12 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::{HIDDEN_KEY, Result};
 use silt_sql::walk::{walk, walk_mut};
+use silt_syntax::columns::{MergedType, NameLookup, Visible, VisibleColumns, label};
+use silt_syntax::names;
+use silt_syntax::nodes::{last_name, quoted, take};
+use silt_syntax::scopes::Scopes;
 
 use super::set_returning;
-use crate::planner::tree::columns::{MergedType, NameLookup, Visible, VisibleColumns, label};
-use crate::planner::tree::names;
-use crate::planner::tree::scopes::Scopes;
-use crate::planner::tree::syntax::{last_name, quoted, take};
 
 /// A wildcard whose columns cannot be listed is left as it is. The unions of a stored view keep the names that they had.
 pub(crate) fn spell_out(query: &mut Query, is_view: bool, relations: &dyn NameLookup) {

@@ -15,8 +15,7 @@ use datafusion::sql::sqlparser::ast::{Query, TableAlias, TableFactor, VisitorMut
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
-
-use crate::planner::tree::syntax::{last_name, name_of, outcome, quoted};
+use silt_syntax::nodes::{last_name, name_of, outcome, quoted};
 
 /// The `WITH` queries of one text, by their new names.
 pub(crate) type Declarations = BTreeMap<String, Declaration>;

@@ -22,6 +22,7 @@ use silt_exec::shortcut::constant_row;
 use silt_matching::SubtotalsTable;
 use silt_scan::leaf::{OneRow, OneRowPlan, SiltTable};
 use silt_scan::reader::{ReadSnapshot, TableReader};
+use silt_sql::error::from_datafusion;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::TimeZone;
 
@@ -59,7 +60,29 @@ pub(crate) struct BoundPlan {
     pub generic: Arc<GenericPlan>,
     pub values: Vec<ScalarValue>,
     pub(super) subtotals: Vec<SubtotalsTable>,
-    pub plan: LogicalPlan,
+    /// It is absent if the plan was made without a snapshot.
+    source: Option<(TableReader, ReadSnapshot)>,
+}
+
+impl BoundPlan {
+    /// A copy of the generic plan with the values and tables in it. A query that rollups answer needs none.
+    pub fn to_plan(&self) -> silt_core::Result<LogicalPlan> {
+        let plan = self.generic.plan.clone();
+        if self.source.is_none() {
+            return Ok(plan);
+        }
+        rewrite(plan, |stand_in| self.table_for(&*stand_in), |index| Some(lit(self.values[index].clone())))
+            .map_err(from_datafusion)
+    }
+
+    /// What the query reads in place of one of the generic plan's tables.
+    pub fn table_for(&self, stand_in: &dyn TableProvider) -> Option<Arc<dyn TableProvider>> {
+        if let Some(filled) = SubtotalsTable::in_place_of(stand_in, &self.subtotals) {
+            return Some(Arc::new(filled.clone()));
+        }
+        let (reader, snapshot) = self.source.as_ref()?;
+        SiltTable::provider(reader, snapshot, (stand_in as &dyn Any).downcast_ref::<StandIn>()?.table).ok()
+    }
 }
 
 impl GenericPlan {
@@ -164,7 +187,7 @@ impl GenericPlan {
             generic: self.clone(),
             values: Vec::new(),
             subtotals: Vec::new(),
-            plan: self.plan.clone(),
+            source: None,
         })
     }
 
@@ -186,7 +209,7 @@ impl GenericPlan {
         snapshot: &ReadSnapshot,
     ) -> Option<BoundPlan> {
         let values = shape.values(&self.types, zone)?;
-        self.bind_values(values, reader, snapshot)
+        Some(self.bind_values(values, reader, snapshot))
     }
 
     /// The look-up that [`Self::bind`] would come to, if the plan is for one row by its key. A plan of a text has no shape.
@@ -208,7 +231,7 @@ impl GenericPlan {
         values: Vec<ScalarValue>,
         reader: &TableReader,
         snapshot: &ReadSnapshot,
-    ) -> Option<BoundPlan> {
+    ) -> BoundPlan {
         self.bind_with(values, Vec::new(), reader, snapshot)
     }
 
@@ -219,15 +242,8 @@ impl GenericPlan {
         subtotals: Vec<SubtotalsTable>,
         reader: &TableReader,
         snapshot: &ReadSnapshot,
-    ) -> Option<BoundPlan> {
-        let table = |stand_in: Arc<dyn TableProvider>| {
-            if let Some(filled) = SubtotalsTable::in_place_of(&*stand_in, &subtotals) {
-                return Some(Arc::new(filled.clone()) as _);
-            }
-            SiltTable::provider(reader, snapshot, (&*stand_in as &dyn Any).downcast_ref::<StandIn>()?.table).ok()
-        };
-        let plan = rewrite(self.plan.clone(), table, |index| Some(lit(values[index].clone()))).ok()?;
-        Some(BoundPlan { generic: self, values, subtotals, plan })
+    ) -> BoundPlan {
+        BoundPlan { generic: self, values, subtotals, source: Some((reader.clone(), snapshot.clone())) }
     }
 }
 

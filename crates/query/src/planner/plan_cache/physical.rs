@@ -45,7 +45,7 @@ const MOST_LAYOUTS: usize = 16;
 
 impl BoundPlan {
     /// Returns the physical plan for `plan` by copying a cached one, or `None` if DataFusion's planner has to be asked.
-    /// `plan` is `self.plan`, except that its scans may have been given key filters since.
+    /// `plan` is from [`Self::to_plan`], except that its scans may have been given key filters since.
     pub async fn operators(
         &self,
         plan: &LogicalPlan,

@@ -16,10 +16,10 @@ use silt_core::{ColumnType, Numeric};
 use silt_exec::settings::QuerySettings;
 use silt_part::arrow_type;
 use silt_sql::types::{Parameter, PgType, TimeZone, convert};
+use silt_syntax::parse::{parse_tokens, tokens};
 
 use crate::planner::parameter_places::index_in;
 use crate::planner::parameters::{is_text, may_be_open_time};
-use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
 
 const MOST_TEXT_BYTES: usize = 8 << 10;

@@ -11,7 +11,7 @@
 //! FROM (SELECT k, bit_or(bitmap_bit(x)) AS bits, max(y) AS most FROM t GROUP BY k, bitmap_word(x)) GROUP BY k
 //! ```
 
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::registry::FunctionRegistry;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, ident};
@@ -25,7 +25,7 @@ pub(super) fn by_bitmaps(totals: &Aggregate, functions: &dyn FunctionRegistry) -
     let Some(calls) = simple_calls(totals).filter(|calls| calls.iter().copied().all(has_two_steps)) else {
         return Ok(None);
     };
-    let counted = calls.iter().filter(|call| call.params.distinct).map(|call| &call.params.args[0]).all_equal_value();
+    let counted = calls.iter().filter(|call| call.params.distinct).map(|call| counted_value(call).0).all_equal_value();
     let Ok(counted) = counted else { return Ok(None) };
     if counted.is_volatile() || !counted.get_type(totals.input.schema())?.is_signed_integer() {
         return Ok(None);
@@ -40,6 +40,9 @@ pub(super) fn by_bitmaps(totals: &Aggregate, functions: &dyn FunctionRegistry) -
         let (mut first, mut partial, counts) = (call.clone(), ident(&name), call.func.name() == "count");
         if std::mem::take(&mut first.params.distinct) {
             (first.func, first.params.args) = (functions.udaf("bit_or")?, vec![BITMAP_BIT.call(vec![counted.clone()])]);
+            if let (_, Some(condition)) = counted_value(call) {
+                first.params.filter = Some(condition.clone().into());
+            }
             partial = BITMAP_COUNT.call(vec![partial]);
         }
         let second = if counts { functions.udaf("sum")? } else { call.func.clone() };
@@ -50,6 +53,19 @@ pub(super) fn by_bitmaps(totals: &Aggregate, functions: &dyn FunctionRegistry) -
     }
     let words = LogicalPlan::Aggregate(Aggregate::try_new(totals.input.clone(), keys, inner)?);
     in_place_of(totals, Aggregate::try_new(words.into(), outer_keys, outer)?, results).map(Some)
+}
+
+/// What a call counts. `CASE WHEN condition THEN column END` is that column with a filter, so the steps of a funnel share their groups.
+fn counted_value(call: &AggregateFunction) -> (&Expr, Option<&Expr>) {
+    let value = &call.params.args[0];
+    if let (Expr::Case(case), None) = (value, &call.params.filter)
+        && let (None, [(condition, result)]) = (&case.expr, &case.when_then_expr[..])
+        && result.try_as_col().is_some()
+        && case.else_expr.as_deref().is_none_or(|other| other.as_literal().is_some_and(ScalarValue::is_null))
+    {
+        return (result, Some(condition));
+    }
+    (value, None)
 }
 
 /// Whether the call can be computed for subgroups first, and then combined. That is not so for a sum, because a partial sum

@@ -20,6 +20,7 @@ use datafusion::logical_expr::registry::FunctionRegistry;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, Union, ident, lit};
 use itertools::Itertools;
 use silt_scan::leaf::SiltTable;
+use silt_sql::functions::extremes::FLOAT_MAX;
 use silt_sql::plan_walk::Walk;
 use silt_sql::types::NUMERIC;
 
@@ -64,9 +65,10 @@ pub(super) fn by_branches(totals: &Aggregate, functions: &dyn FunctionRegistry) 
     let united = LogicalPlan::Union(Union::try_new(branches.iter().map(branch).try_collect()?)?);
 
     let (mut picks, mut results) = (Vec::new(), key_columns().collect_vec());
-    for (name, call) in (keys..).map(name).zip(&calls) {
+    for ((name, call), ty) in (keys..).map(name).zip(&calls).zip(&types) {
         let picked = format!("{name}_picked");
-        picks.push(functions.udaf("max")?.call(vec![ident(name)]).alias(&picked));
+        let max = if ty.is_floating() { Arc::clone(&FLOAT_MAX) } else { functions.udaf("max")? };
+        picks.push(max.call(vec![ident(name)]).alias(&picked));
         results.push(if call.func.name() == "count" { as_count(ident(picked))? } else { ident(picked) });
     }
     in_place_of(totals, Aggregate::try_new(united.into(), key_columns().collect(), picks)?, results).map(Some)
@@ -75,6 +77,7 @@ pub(super) fn by_branches(totals: &Aggregate, functions: &dyn FunctionRegistry) 
 /// Whether the `max` of one value of this type is sure to be that very value.
 fn is_kept_by_max(ty: &DataType) -> bool {
     ty.is_signed_integer()
+        || ty.is_floating()
         || matches!(ty, DataType::Decimal128(..) | &NUMERIC | DataType::Date32 | DataType::Timestamp(..))
 }
 

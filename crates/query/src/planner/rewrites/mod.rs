@@ -5,6 +5,7 @@
 //! | [`bitmaps`] | `count(DISTINCT integer)`, as the bits of a bitmap |
 //! | [`branches`] | Distinct counts of several values, or one beside other aggregates, as a scan for each |
 //! | [`finest_set`] | `ROLLUP` and `CUBE`, as totals of the groups of their finest set |
+//! | [`first_rows`] | A sorted `DISTINCT ON`, as the rows that a window numbers first |
 //! | [`outer_joins`] | An outer join whose rows of nulls a later join drops, as an inner join |
 //!
 //! `SET silt.rewrites = off` gives the plans that they are tested against.
@@ -12,13 +13,14 @@
 mod bitmaps;
 mod branches;
 mod finest_set;
+mod first_rows;
 mod outer_joins;
 mod results;
 
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, extensions_options};
 use datafusion::config::ConfigExtension;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 extensions_options! {
@@ -31,6 +33,18 @@ extensions_options! {
 
 impl ConfigExtension for RewriteOptions {
     const PREFIX: &'static str = "rewrites";
+}
+
+fn is_on(config: &dyn OptimizerConfig) -> bool {
+    config.options().extensions.get::<RewriteOptions>().is_none_or(|options| !options.is_off)
+}
+
+/// What takes the place of a `DISTINCT`, if it is not left to DataFusion's rule.
+pub(super) fn distinct(node: &LogicalPlan, config: &dyn OptimizerConfig) -> Result<Option<LogicalPlan>> {
+    match node {
+        LogicalPlan::Distinct(Distinct::On(on)) if is_on(config) => first_rows::by_window(on),
+        _ => Ok(None),
+    }
 }
 
 /// It must run before DataFusion's own rule for distinct aggregates.
@@ -47,10 +61,9 @@ impl OptimizerRule for RewriteRule {
     }
 
     fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let is_on = || config.options().extensions.get::<RewriteOptions>().is_none_or(|options| !options.is_off);
         let rewritten = match (&node, config.function_registry()) {
-            (LogicalPlan::Join(join), _) if is_on() => outer_joins::below(join),
-            (LogicalPlan::Aggregate(totals), Some(functions)) if is_on() => {
+            (LogicalPlan::Join(join), _) if is_on(config) => outer_joins::below(join),
+            (LogicalPlan::Aggregate(totals), Some(functions)) if is_on(config) => {
                 if totals.group_expr.iter().any(|key| matches!(key.clone().unalias(), Expr::GroupingSet(_))) {
                     finest_set::grouped_first(totals)?
                 } else if let Some(by_bitmaps) = bitmaps::by_bitmaps(totals, functions)? {

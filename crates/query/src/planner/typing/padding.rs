@@ -21,10 +21,10 @@ use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Proje
 use silt_sql::functions::bpchar;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::PgType;
+use silt_syntax::nodes::PADDED_MARK;
 
 use super::nominal::Nominal;
 use super::system_types::listed_call;
-use crate::planner::tree::syntax::PADDED_MARK;
 
 pub(super) const BPCHAR: Nominal = Nominal::Char { max_chars: None };
 const VARCHAR: Nominal = Nominal::Varchar { max_chars: None };

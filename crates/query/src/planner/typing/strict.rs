@@ -6,21 +6,22 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
-use datafusion::functions::expr_fn::{abs, octet_length, random};
-use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::functions::expr_fn::random;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, cast as logical_cast, cast, lit, when,
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, cast as logical_cast, lit, when,
 };
 use itertools::Itertools;
 use silt_core::Numeric;
 use silt_sql::error::to_datafusion;
+use silt_sql::functions::aggregates::collected;
 use silt_sql::functions::arithmetic::{
     CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FINITE_SUB, FLOAT_ADD, FLOAT_DIV, FLOAT_MUL, FLOAT_NULLIF, FLOAT_REM,
     FLOAT_SUB, NUMERIC_REM, ONE_NAN,
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
-use silt_sql::functions::limits::{JOIN_TEXTS, WITHIN_MEMORY};
+use silt_sql::functions::limits::JOIN_TEXTS;
+use silt_sql::functions::measured;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::{NUMERIC, TimeZone, convert};
 
@@ -199,7 +200,11 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         Expr::ScalarFunction(call) if call.name() == "nullif" && call.args[0].get_type(schema)?.is_floating() => {
             FLOAT_NULLIF.call(call.args)
         }
-        Expr::ScalarFunction(call) => Expr::ScalarFunction(bounded(call, schema)?),
+        Expr::ScalarFunction(call) if let Some(checked) = measured::in_place_of(&call.func) => checked.call(call.args),
+        Expr::ScalarFunction(mut call) => {
+            collected::skip_sort(&mut call, schema);
+            Expr::ScalarFunction(call)
+        }
         Expr::AggregateFunction(mut call) => {
             let params = &mut call.params;
             // DataFusion computes the arguments for every row, even those that the filter is there to keep from them.
@@ -256,23 +261,4 @@ fn type_of(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
         Expr::ScalarFunction(call) if call.name().starts_with("checked_") => type_of(&call.args[1], schema),
         _ => expr.get_type(schema),
     }
-}
-
-/// Guards the functions that allocate as much as an argument tells them to.
-fn bounded(mut call: ScalarFunction, schema: &DFSchema) -> Result<ScalarFunction> {
-    const ITEM_BYTES: f64 = 16.0;
-    let float = |expr: &Expr| cast(expr.clone(), DataType::Float64);
-    let is_integer = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_integer());
-    let (guarded, bytes) = match (call.name(), &call.args[..]) {
-        ("repeat", [text, times]) => (1, float(&octet_length(text.clone())) * float(times)),
-        ("array_repeat" | "array_resize", [_, length, ..]) => (1, float(length) * lit(ITEM_BYTES)),
-        ("range", [stop]) if is_integer(stop) => (0, float(stop) * lit(ITEM_BYTES)),
-        ("range", [start, stop, step @ ..]) if is_integer(stop) => {
-            let step = step.first().map_or(lit(1.0), float);
-            (1, abs((float(stop) - float(start)) / step) * lit(ITEM_BYTES))
-        }
-        _ => return Ok(call),
-    };
-    call.args[guarded] = WITHIN_MEMORY.call(vec![call.args[guarded].clone(), bytes]);
-    Ok(call)
 }

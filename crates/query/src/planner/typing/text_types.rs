@@ -36,6 +36,7 @@ use silt_sql::functions::casts::{NAMED_CAST, TO_JSON, TO_JSONB};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::declared::column_type;
+use silt_syntax::nodes::data_type;
 
 use super::json_rules::{by_signature, common_column_type, is_json, over_json, refusal, require, unify};
 use super::json_sides;
@@ -47,7 +48,6 @@ use super::nominal::{Nominal, TextType};
 use super::padding::{self, BPCHAR, RowLayouts};
 use super::system_types::{self, CatalogFunctions};
 use super::trimmed_fields::TrimmedFields;
-use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
 
 /// Rows in memory that have the columns of a table, such as those that a statement has just written.

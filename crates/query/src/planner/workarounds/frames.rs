@@ -22,9 +22,9 @@ use silt_sql::functions::decimal_keys::{RANGE_KEY, RANGE_KEY_SCALE};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{BaseType, NUMERIC, PgType, TimeZone, convert};
 use silt_sql::walk::walk_mut;
+use silt_syntax::nodes::{number, string_in};
 
 use crate::planner::rewrite::each_expr;
-use crate::planner::tree::syntax::{number, string_in};
 
 /// No two `INT`s are further apart than this.
 const MAX_INT_DISTANCE: i64 = 1 << 32;

@@ -20,17 +20,17 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::declared::column_type;
 use silt_sql::walk::{Tree, walk_expressions, walk_expressions_mut, walk_mut};
+use silt_syntax::names;
+use silt_syntax::nodes::{
+    LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, arguments, binary, call, flow, is_volatile, last_name, literal, name_of,
+    number, outcome, quoted, take,
+};
+use silt_syntax::parse::too_complex;
 
 use super::lookalike_keys;
 use crate::planner::dialect::collectors;
 use crate::planner::dialect::result_names::is_column_named;
 use crate::planner::rewrite::each_expr;
-use crate::planner::tree::names;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{
-    LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, arguments, binary, call, flow, is_volatile, last_name, literal, name_of,
-    number, outcome, quoted, take,
-};
 
 /// PostgreSQL's limit.
 const MAX_SETS: usize = 4096;

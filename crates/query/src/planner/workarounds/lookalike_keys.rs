@@ -17,9 +17,9 @@ use silt_core::{Error, Result};
 use silt_sql::error::to_datafusion;
 use silt_sql::types::PgType;
 use silt_sql::walk::walk_expressions_mut;
+use silt_syntax::nodes::{POSITIVE_MARK, take};
 
 use crate::planner::dialect::collectors::are_alike;
-use crate::planner::tree::syntax::{POSITIVE_MARK, take};
 
 fn refusal() -> Error {
     Error::unsupported(

@@ -9,6 +9,7 @@
 //! | [`beside_sets`] | `computed_once.slt`, `sorted_sets.slt` |
 //! | [`case_types`], [`ignored`] | `structure.slt` |
 //! | [`correlated`], [`correlated_casts`] | `subqueries.slt`, `lookalike_keys.slt` |
+//! | [`deep_subqueries`] | F-110 and F-112 in `tests/bugs` |
 //! | [`dependencies`] | `dependencies.slt` |
 //! | [`distinct_texts`] | `tests/cluster/memory_limit.rs` |
 //! | [`draws`], [`copies`] | `draws.slt` |
@@ -38,6 +39,7 @@ mod conjuncts;
 pub(crate) mod copies;
 pub(crate) mod correlated;
 mod correlated_casts;
+pub(crate) mod deep_subqueries;
 pub(crate) mod dependencies;
 pub(crate) mod distinct_texts;
 pub(crate) mod draws;

@@ -28,13 +28,12 @@ use itertools::Itertools;
 use silt_core::{Error, Result};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::walk_mut;
-
-use crate::planner::tree::columns::{
+use silt_syntax::columns::{
     MergedType, NameLookup, StringType, Visible, VisibleColumns, columns_before, label, merging,
 };
-use crate::planner::tree::names::repeated;
-use crate::planner::tree::scopes::Scopes;
-use crate::planner::tree::syntax::{flow, last_name, literal, name_of, number, outcome, quoted};
+use silt_syntax::names::repeated;
+use silt_syntax::nodes::{flow, last_name, literal, name_of, number, outcome, quoted};
+use silt_syntax::scopes::Scopes;
 
 pub(crate) fn may_merge(query: &mut Query) -> bool {
     walk_mut(query, &mut FindsUsing).is_break()

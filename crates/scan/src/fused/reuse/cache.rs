@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashbrown::HashSet;
 use metrics::gauge;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
@@ -85,11 +86,12 @@ impl SummaryCache {
     }
 
     /// Now and then, drops the accounts of parts that are gone, so that they do not crowd out the rest.
-    pub(super) fn sweep(&self, is_alive: impl Fn(PartId) -> bool) {
+    pub(super) fn sweep(&self, live_parts: impl FnOnce() -> HashSet<PartId>) {
         let mut inner = self.0.lock();
         if inner.swept.elapsed() >= SWEEP_INTERVAL {
             inner.swept = Instant::now();
-            inner.accounts.retain(|&(_, part), _| is_alive(part));
+            let live_parts = live_parts();
+            inner.accounts.retain(|(_, part), _| live_parts.contains(part));
         }
         gauge!("silt_reuse_memory_bytes").set((inner.definitions.weight() + inner.accounts.weight()) as f64);
     }

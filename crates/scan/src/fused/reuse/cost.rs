@@ -20,8 +20,10 @@ const FILTER_GROUP_NS: f64 = 4.0;
 const WRITE_NS: f64 = 30_000.0;
 const WRITE_GROUP_NS: f64 = 100.0;
 /// Visiting a block for a few of its rows, and each column of each of those, which is a miss in the processor's cache.
-const VISIT_NS: f64 = 15_000.0;
+const VISIT_NS: f64 = 10_000.0;
 const VALUE_NS: f64 = 12.0;
+/// Reading up to this many rows again for each query costs less than renewing their summary each time.
+pub const MAX_STALE_ROWS: usize = 256;
 /// Until one has been made. It is on the high side, since cubes are often far dearer than the scans that they replace.
 const CUBE_ROW_NS: f64 = 4.0;
 /// A rate forgets over about this many rows.
@@ -123,8 +125,9 @@ impl Prices {
         let flatten_ns = flatten_ns(self.groups);
         let layers_ns = if self.extremes > 0.0 { flatten_ns } else { (2.0 * self.layer_ns(keyed) * flatten_ns).sqrt() };
         let loses_an_extreme = (changed * self.groups.max(1.0) * self.extremes / self.rows).min(1.0);
+        let rows_per_renewal = if self.extremes > 0.0 { 1.0 } else { MAX_STALE_ROWS as f64 };
         self.read_ns()
-            + changed.min(1.0) * (WRITE_NS + layers_ns)
+            + (changed / rows_per_renewal).min(1.0) * (WRITE_NS + layers_ns)
             + changes.map(visit).sum::<f64>()
             + keyed * WRITE_GROUP_NS
             + loses_an_extreme * self.afresh_ns()

@@ -26,8 +26,8 @@ const SPARE_FRACTION: f64 = 0.5;
 pub struct ReusePlan {
     /// The exact definition and the cube, or the one if they are the same.
     pub candidates: Vec<CandidateDefinition>,
-    /// One for each partition.
-    pub work_by_partition: Vec<PartitionWork>,
+    pub tasks_by_partition: Vec<Vec<SummaryTask>>,
+    pub scanned: BlocksByPartition,
 }
 
 pub struct CandidateDefinition {
@@ -37,12 +37,6 @@ pub struct CandidateDefinition {
     is_exact: bool,
 }
 
-#[derive(Default)]
-pub struct PartitionWork {
-    pub tasks: Vec<SummaryTask>,
-    pub scanned: Vec<PlannedBlock>,
-}
-
 /// Some blocks of one part, to be answered from a summary.
 #[derive(Clone)]
 pub struct SummaryTask {
@@ -50,11 +44,8 @@ pub struct SummaryTask {
     pub blocks: Vec<PlannedBlock>,
     /// Without one, it is made afresh.
     pub from: Option<Arc<Summary>>,
-}
-
-enum WorkItem {
-    Summarise(SummaryTask),
-    Scan(PlannedBlock),
+    /// Whether the part may have changed since the last such query, and so is likely to again before the next.
+    pub is_changing: bool,
 }
 
 impl ReusePlan {
@@ -72,29 +63,28 @@ impl ReusePlan {
         };
         let spare_ns = SPARE_FRACTION * rows_of(&blocks) as f64 * row_ns;
         let mut chooser = Chooser { query, candidates: &candidates, row_ns, spare_ns };
-        let mut work = Vec::new();
+        let (mut tasks, mut scanned) = (Vec::new(), Vec::with_capacity(blocks.len()));
         for part in blocks.chunk_by(|a, b| a.id.part.id == b.id.part.id && a.id.block < b.id.block) {
-            let (inside, mut scanned): (Vec<_>, Vec<_>) =
-                part.iter().map(|&block| block.clone()).partition(|block| block.lies_within(&windows, spec));
-            match chooser.decide(&inside) {
-                Some((task, cost_ns)) => work.push((WorkItem::Summarise(task), cost_ns)),
-                None => scanned = part.iter().map(|&block| block.clone()).collect(),
-            }
-            let cost_ns = |block: &PlannedBlock| f64::from(block.id.rows) * row_ns;
-            work.extend(
-                scanned.into_iter().map(|block| (cost_ns(&block), block)).map(|(ns, it)| (WorkItem::Scan(it), ns)),
-            );
+            let (inside, edges): (Vec<_>, Vec<_>) = part.iter().partition(|block| block.lies_within(&windows, spec));
+            let task = chooser.decide(&inside);
+            scanned.extend_from_slice(if task.is_some() { &edges } else { part });
+            tasks.extend(task);
         }
-        query.cache.sweep(|part| query.chain.scan().reader().has_read(part));
-        if work.iter().all(|(work, _)| matches!(work, WorkItem::Scan(_))) {
+        query.cache.sweep(|| query.chain.scan().reader().parts_read());
+        if tasks.is_empty() {
             return Self::scanning(candidates, by_partition);
         }
-        Self { candidates, work_by_partition: divide(work, by_partition.len()) }
+        let scanned = scanned.into_iter().map(|block| (block.clone(), f64::from(block.id.rows) * row_ns)).collect_vec();
+        let used = (((total_ns(&tasks) + total_ns(&scanned)) / PARTITION_NS) as usize).clamp(1, by_partition.len());
+        Self {
+            candidates,
+            tasks_by_partition: divide(tasks, used, by_partition.len()),
+            scanned: divide(scanned, used, by_partition.len()).into(),
+        }
     }
 
     fn scanning(candidates: Vec<CandidateDefinition>, by_partition: &BlocksByPartition) -> Self {
-        let assigned = |blocks: &Vec<PlannedBlock>| PartitionWork { tasks: Vec::new(), scanned: blocks.clone() };
-        Self { candidates, work_by_partition: by_partition.iter().map(assigned).collect() }
+        Self { candidates, tasks_by_partition: vec![Vec::new(); by_partition.len()], scanned: by_partition.clone() }
     }
 }
 
@@ -141,36 +131,43 @@ struct Chooser<'a> {
 
 impl Chooser<'_> {
     /// A task and its cost, unless these blocks had better be scanned.
-    fn decide(&mut self, blocks: &[PlannedBlock]) -> Option<(SummaryTask, f64)> {
+    fn decide(&mut self, blocks: &[&PlannedBlock]) -> Option<(SummaryTask, f64)> {
         let cache = &self.query.cache;
         let part = &blocks.first()?.id.part;
-        let task = |candidate, from| SummaryTask { candidate, blocks: blocks.to_vec(), from };
+        let task = |candidate, from, is_changing| SummaryTask {
+            candidate,
+            blocks: blocks.iter().copied().cloned().collect(),
+            from,
+            is_changing,
+        };
         if self.query.mode == Reuse::Always {
             let candidate =
                 self.candidates.iter().position(|it| !it.is_new).or(self.candidates.len().checked_sub(1))?;
             let mut summaries = cache.account(&self.candidates[candidate].stats, part.id).summaries.into_iter();
-            return Some((task(candidate, summaries.find(|it| it.distance(blocks).is_some())), PARTITION_NS));
+            return Some((task(candidate, summaries.find(|it| it.distance(blocks).is_some()), true), PARTITION_NS));
         }
 
         let known = self.candidates.iter().enumerate().filter(|(_, it)| !it.is_new);
         let offer = |(index, it): (usize, &CandidateDefinition)| {
-            let (offer, from) = self.offer(it, cache.account(&it.stats, part.id), blocks);
-            (offer, (index, from))
+            let account = cache.account(&it.stats, part.id);
+            let is_changing = account.changes_seen != Some(changes(part));
+            let (offer, from) = self.offer(it, account, blocks);
+            (offer, (index, from, is_changing))
         };
         let (mut offers, mut ways): (Vec<_>, Vec<_>) = known.map(offer).unzip();
         let chosen = choose(rows_of(blocks) as f64 * self.row_ns, &mut offers, &mut self.spare_ns);
-        for (offer, &(index, _)) in offers.iter().zip(&ways) {
+        for (offer, &(index, ..)) in offers.iter().zip(&ways) {
             cache.amend(&self.candidates[index].stats, part.id, |account| {
                 account.credit_ns = offer.credit_ns;
                 account.changes_seen = account.changes_seen.max(Some(changes(part)));
             });
         }
-        let (candidate, from) = ways.swap_remove(chosen?);
+        let (candidate, from, is_changing) = ways.swap_remove(chosen?);
         // A definition's first summary is a trial. It may take many times longer than was guessed, and be of no use.
         if self.candidates[candidate].stats.rates.lock().aggregate_ns.get().is_none() {
             self.spare_ns = 0.0;
         }
-        Some((task(candidate, from), offers[chosen?].now_ns))
+        Some((task(candidate, from, is_changing), offers[chosen?].now_ns))
     }
 
     /// With the summary that it would start from.
@@ -178,7 +175,7 @@ impl Chooser<'_> {
         &self,
         candidate: &CandidateDefinition,
         account: PartAccount,
-        blocks: &[PlannedBlock],
+        blocks: &[&PlannedBlock],
     ) -> (Offer, Option<Arc<Summary>>) {
         let part = &blocks[0].id.part;
         let rates = *candidate.stats.rates.lock();
@@ -207,20 +204,18 @@ fn changes(part: &Part) -> u64 {
     u64::from(part.rows) + u64::from(part.dead)
 }
 
-/// Divides the work evenly and in order, so that neighbours stay together and their reads can be joined.
-fn divide(work: Vec<(WorkItem, f64)>, partitions: usize) -> Vec<PartitionWork> {
-    let total_ns: f64 = work.iter().map(|(_, cost_ns)| cost_ns).sum();
-    let used = ((total_ns / PARTITION_NS) as usize).clamp(1, partitions);
-    let mut work_by_partition = Vec::from_iter((0..partitions).map(|_| PartitionWork::default()));
+fn total_ns<T>(work: &[(T, f64)]) -> f64 {
+    work.iter().map(|(_, cost_ns)| cost_ns).sum()
+}
+
+/// Divides the work evenly among the first `used` partitions. Neighbours stay together, so that their reads can be joined.
+fn divide<T: Clone>(work: Vec<(T, f64)>, used: usize, partitions: usize) -> Vec<Vec<T>> {
+    let total_ns = total_ns(&work);
+    let mut by_partition = vec![Vec::new(); partitions];
     let mut before_ns = 0.0;
-    for (work, cost_ns) in work {
-        let assigned =
-            &mut work_by_partition[(((before_ns + cost_ns / 2.0) / total_ns * used as f64) as usize).min(used - 1)];
+    for (item, cost_ns) in work {
+        by_partition[(((before_ns + cost_ns / 2.0) / total_ns * used as f64) as usize).min(used - 1)].push(item);
         before_ns += cost_ns;
-        match work {
-            WorkItem::Summarise(task) => assigned.tasks.push(task),
-            WorkItem::Scan(block) => assigned.scanned.push(block),
-        }
     }
-    work_by_partition
+    by_partition
 }

@@ -35,7 +35,7 @@ use crate::reader::BlockId;
 
 /// A row for each group: its dimensions, its measures, and then each extreme again, of the rows that were taken back.
 #[derive(Clone)]
-pub struct Layer(Vec<Arc<Vector>>);
+pub struct Layer(Arc<[Arc<Vector>]>);
 
 impl Layer {
     pub fn groups(&self) -> usize {
@@ -47,7 +47,7 @@ impl Layer {
     }
 
     fn as_block(&self, of: &BlockId) -> ScanBlock {
-        ScanBlock { id: BlockId { rows: self.groups() as u32, ..of.clone() }, vectors: self.0.clone(), live: None }
+        ScanBlock { id: BlockId { rows: self.groups() as u32, ..of.clone() }, vectors: self.0.to_vec(), live: None }
     }
 }
 
@@ -135,13 +135,14 @@ impl Recipe {
     /// The partial aggregate's rows, of this schema, for the parts that these summaries are of.
     pub fn answer<'a>(
         &self,
-        summaries: impl Iterator<Item = (&'a [Layer], &'a BlockId)>,
+        summaries: impl Iterator<Item = &'a [Layer]>,
+        of: &BlockId,
         schema: &SchemaRef,
         memory: &MemoryReservation,
     ) -> Result<Vec<RecordBatch>> {
         let mut groups = self.answer.start(memory)?;
         let mut batches = Vec::new();
-        for (layers, of) in summaries {
+        for layers in summaries {
             layers.iter().try_for_each(|layer| self.answer.add(&mut groups, layer.as_block(of)))?;
             // Only between summaries is no count below zero.
             if groups.is_full() {

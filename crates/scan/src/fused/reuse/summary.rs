@@ -19,11 +19,15 @@ use super::recipe::Layer;
 use crate::leaf::PlannedBlock;
 use crate::reader::BlockId;
 
+const STRETCH_WORDS: usize = 16;
+
 #[derive(Default)]
 pub struct Summary {
     counted: Vec<CountedBlock>,
     /// They add up to the groups of the counted rows. None is empty.
     pub layers: Vec<Layer>,
+    groups: usize,
+    size_bytes: usize,
 }
 
 /// The rows of one block that are in a summary.
@@ -41,6 +45,16 @@ pub struct Difference {
     pub taken_back: Vec<PlannedBlock>,
 }
 
+impl Difference {
+    pub fn blocks(&self) -> impl Iterator<Item = &PlannedBlock> {
+        self.added.iter().chain(&self.taken_back)
+    }
+
+    pub fn rows(&self) -> usize {
+        self.blocks().map(|block| block.live_rows as usize).sum()
+    }
+}
+
 impl Summary {
     /// `wanted` must be of one part, in rising blocks.
     pub fn new(wanted: &[PlannedBlock], mut layers: Vec<Layer>) -> Self {
@@ -51,18 +65,20 @@ impl Summary {
             live_rows: *live_rows,
         });
         layers.retain(|layer| layer.groups() > 0);
-        Self { counted: counted.collect(), layers }
+        let counted = counted.collect_vec();
+        let block =
+            |it: &CountedBlock| size_of::<CountedBlock>() + it.live.as_ref().map_or(0, |live| live.inner().len());
+        let size_bytes = counted.iter().map(block).chain(layers.iter().map(Layer::size_bytes)).sum();
+        Self { groups: layers.iter().map(Layer::groups).sum(), size_bytes, counted, layers }
     }
 
     pub fn groups(&self) -> usize {
-        self.layers.iter().map(Layer::groups).sum()
+        self.groups
     }
 
     /// Its masks are counted in full, though the reader and other summaries often share them.
     pub fn size_bytes(&self) -> usize {
-        let block =
-            |it: &CountedBlock| size_of::<CountedBlock>() + it.live.as_ref().map_or(0, |live| live.inner().len());
-        self.counted.iter().map(block).sum::<usize>() + self.layers.iter().map(Layer::size_bytes).sum::<usize>()
+        self.size_bytes
     }
 
     pub fn has_the_blocks_of(&self, other: &Self) -> bool {
@@ -71,7 +87,7 @@ impl Summary {
 
     /// A guess at how many rows of each block differ, without looking at the masks. `None` if it has counted rows that
     /// the query's snapshot cannot read, because they came later.
-    pub fn distance(&self, wanted: &[PlannedBlock]) -> Option<Vec<u32>> {
+    pub fn distance(&self, wanted: &[&PlannedBlock]) -> Option<Vec<u32>> {
         let rows = |pair: EitherOrBoth<&CountedBlock, &PlannedBlock>| match pair {
             EitherOrBoth::Both(counted, wanted) if counted.rows > wanted.id.rows => None,
             EitherOrBoth::Both(counted, wanted) => {
@@ -81,7 +97,7 @@ impl Summary {
             EitherOrBoth::Left(counted) => Some(counted.live_rows),
             EitherOrBoth::Right(wanted) => Some(wanted.live_rows),
         };
-        self.beside(wanted).map(rows).collect()
+        self.beside(wanted.iter().copied()).map(rows).collect()
     }
 
     /// For blocks that it has a [distance](Self::distance) to.
@@ -107,7 +123,7 @@ impl Summary {
 
     fn beside<'a>(
         &'a self,
-        wanted: &'a [PlannedBlock],
+        wanted: impl IntoIterator<Item = &'a PlannedBlock>,
     ) -> impl Iterator<Item = EitherOrBoth<&'a CountedBlock, &'a PlannedBlock>> {
         self.counted.iter().merge_join_by(wanted, |counted, wanted| counted.block.cmp(&wanted.id.block))
     }
@@ -129,11 +145,16 @@ fn compare(old: &CountedBlock, new: &PlannedBlock) -> [Option<PlannedBlock>; 2] 
     let old_words = words(&old.live, old.rows, count);
     let new_words = words(&new.live, new.id.rows, count);
     let mut sides = [(Vec::new(), 0), (Vec::new(), 0)];
-    for (index, (&old, &new)) in old_words.iter().zip(&*new_words).enumerate().filter(|(_, (old, new))| old != new) {
-        for ((words, rows), word) in sides.iter_mut().zip([new & !old, old & !new]).filter(|&(_, word)| word != 0) {
-            words.resize(count, 0);
-            words[index] = word;
-            *rows += word.count_ones();
+    let stretches =
+        old_words.chunks(STRETCH_WORDS).zip(new_words.chunks(STRETCH_WORDS)).zip((0..).step_by(STRETCH_WORDS));
+    // Most stretches are the same in both, and many of their words can be compared at a time.
+    for ((old, new), start) in stretches.filter(|((old, new), _)| old != new) {
+        for (index, (&old, &new)) in (start..).zip(old.iter().zip(new)).filter(|(_, (old, new))| old != new) {
+            for ((words, rows), word) in sides.iter_mut().zip([new & !old, old & !new]).filter(|&(_, word)| word != 0) {
+                words.resize(count, 0);
+                words[index] = word;
+                *rows += word.count_ones();
+            }
         }
     }
     sides.map(|(words, live_rows)| {
@@ -196,7 +217,7 @@ mod tests {
             let has_shrunk = old[2].is_some() && new[2].is_some() && new_rows < old_rows;
             let (old, new) = (blocks(&old, old_rows), blocks(&new, new_rows));
             let summary = Summary::new(&old, Vec::new());
-            prop_assert_eq!(summary.distance(&new).is_none(), has_shrunk);
+            prop_assert_eq!(summary.distance(&new.iter().collect_vec()).is_none(), has_shrunk);
             if !has_shrunk && !new.is_empty() {
                 let Difference { added, taken_back } = summary.difference(&new);
                 prop_assert_eq!(rows(&added), &rows(&new) - &rows(&old));

@@ -17,7 +17,7 @@ use metrics::counter;
 use silt_sql::error::to_datafusion;
 
 use super::ReusableAggregate;
-use super::cost::{BlockTimings, is_worth_flattening};
+use super::cost::{BlockTimings, MAX_STALE_ROWS, is_worth_flattening};
 use super::plan::{CandidateDefinition, ReusePlan, SummaryTask};
 use super::recipe::{Layer, Recipe, Sign};
 use super::summary::{Difference, Summary};
@@ -46,25 +46,33 @@ pub struct ReuseWorker {
 
 impl ReuseWorker {
     pub fn run(self: Arc<Self>, partition: usize) -> StateBatches {
-        let assigned = &self.plan.work_by_partition[partition];
         let mut batches = Vec::new();
-        for (candidate, tasks) in assigned.tasks.iter().cloned().into_group_map_by(|task| task.candidate) {
-            for tasks in tasks.chunks(SUMMARIES_AT_ONCE) {
-                batches.push(self.clone().summarise(candidate, tasks.to_vec()).try_flatten_stream().boxed());
+        let tasks = self.plan.tasks_by_partition[partition].iter().cloned();
+        for (candidate, tasks) in tasks.into_group_map_by(|task| task.candidate) {
+            for tasks in &tasks.into_iter().chunks(SUMMARIES_AT_ONCE) {
+                batches.push(self.clone().summarise(candidate, tasks.collect()).try_flatten_stream().boxed());
             }
         }
-        batches.push(self.clone().scan(assigned.scanned.clone()));
+        if !self.plan.scanned[partition].is_empty() {
+            batches.push(self.clone().scan(self.query.chain.scan().read_any(self.plan.scanned.clone(), partition)));
+        }
         stream::iter(batches).flatten().boxed()
     }
 
-    /// As if there were no reuse, but timed.
-    fn scan(self: Arc<Self>, wanted: Vec<PlannedBlock>) -> StateBatches {
+    fn scan_instead<'a>(self: &Arc<Self>, tasks: impl IntoIterator<Item = &'a SummaryTask>) -> StateBatches {
+        let wanted = tasks.into_iter().flat_map(|task| task.blocks.clone()).collect_vec();
         if wanted.is_empty() {
-            return stream::empty().boxed();
+            stream::empty().boxed()
+        } else {
+            self.clone().scan(self.query.chain.scan().read(wanted))
         }
+    }
+
+    /// As if there were no reuse, but timed.
+    fn scan(self: Arc<Self>, blocks: Blocks) -> StateBatches {
         let groups = PartialGroups::new(self.query.grouping.clone(), self.schema.clone(), self.memory.new_empty());
         let time = self.time.clone();
-        let mut blocks = self.query.chain.scan().read(wanted).map_err(to_datafusion);
+        let mut blocks = blocks.map_err(to_datafusion);
         let mut timings = BlockTimings::default();
         let mut lap = None;
         // A block has been summed by the time that the next is asked for.
@@ -77,41 +85,72 @@ impl ReuseWorker {
             lap = block.as_ref().ok().map(|block| (Instant::now(), block.id.rows));
             Poll::Ready(Some(block.map(|block| self.block_filter.apply(block))))
         });
-        future::ready(groups.map(|groups| groups.consume(timed.boxed(), time))).try_flatten_stream().boxed()
+        future::ready(groups.map(|groups| groups.consume(timed.boxed(), false, time))).try_flatten_stream().boxed()
     }
 
     async fn summarise(self: Arc<Self>, candidate: usize, tasks: Vec<SummaryTask>) -> Result<StateBatches> {
         let candidate = &self.plan.candidates[candidate];
         let Some(recipe) = Recipe::new(&candidate.definition, &self.query.grouping.asked.keys, &self.block_filter)
         else {
-            return Ok(self.scan(tasks.into_iter().flat_map(|task| task.blocks).collect()));
+            return Ok(self.scan_instead(&tasks));
         };
         let nothing = Summary::default();
         let difference = |task: &SummaryTask| task.from.as_deref().unwrap_or(&nothing).difference(&task.blocks);
-        let differences = tasks.iter().map(difference).collect_vec();
-        let changed = differences.iter().flat_map(|it| it.added.iter().chain(&it.taken_back));
+        let differences = tasks.iter().map(|task| (task, difference(task))).collect_vec();
+        let (mut stale, mut renewed): (Vec<_>, Vec<_>) = differences.iter().partition(|(task, difference)| {
+            task.is_changing && task.from.is_some() && (1..=MAX_STALE_ROWS).contains(&difference.rows())
+        });
+        // An extreme cannot be taken back, so its summary has to be checked against each row that dies.
+        if recipe.has_extremes() || stale.len() == 1 {
+            renewed.append(&mut stale);
+        }
+        let changed = renewed.iter().flat_map(|(_, difference)| difference.blocks());
         let mut blocks = self.query.chain.scan().read(changed.cloned().collect());
 
-        let mut current = Vec::new();
-        let mut failed = Vec::new();
-        for (task, difference) in tasks.iter().zip(&differences) {
-            match self.update(candidate, &recipe, task, difference, &mut blocks).await? {
-                Some(summary) => current.push((task, difference, summary)),
-                None => failed.push(task),
-            }
+        let (mut answered, mut failed, mut summaries) = (Vec::new(), Vec::new(), Vec::new());
+        for pair @ (task, difference) in renewed {
+            let summary = self.update(candidate, &recipe, task, difference, &mut blocks).await?;
+            if summary.is_some() { &mut answered } else { &mut failed }.push(pair);
+            summaries.extend(summary);
         }
+        let corrected = self.correct_together(&recipe, &stale).await?;
+        if corrected.is_some() { &mut answered } else { &mut failed }.extend(stale);
 
         let timer = self.time.timer();
-        let summaries = current.iter().map(|(task, _, summary)| (&summary.layers[..], &task.blocks[0].id));
-        let batches = recipe.answer(summaries, &self.schema, &self.memory).unwrap_or_else(|_| {
-            failed.extend(current.drain(..).map(|(task, ..)| task));
+        let layers = summaries.iter().map(|summary| &summary.layers[..]).chain(corrected.as_deref());
+        let batches = recipe.answer(layers, &tasks[0].blocks[0].id, &self.schema, &self.memory).unwrap_or_else(|_| {
+            failed.append(&mut answered);
             Vec::new()
         });
         timer.done();
-        current.iter().for_each(|(task, difference, _)| self.counters.count(task, difference));
+        answered.iter().for_each(|(task, difference)| self.counters.count(task, difference));
         self.counters.given_up.add(failed.len());
-        let scanned = self.clone().scan(failed.into_iter().flat_map(|task| task.blocks.clone()).collect());
+        let scanned = self.scan_instead(failed.into_iter().map(|(task, _)| *task));
         Ok(stream::iter(batches).map(|batch| Ok(PartialStates::of_batch(batch, false))).chain(scanned).boxed())
+    }
+
+    /// The layers of summaries that are left as they are, and one correction for all of them, which is not kept.
+    async fn correct_together(
+        &self,
+        recipe: &Recipe,
+        stale: &[&(&SummaryTask, Difference)],
+    ) -> Result<Option<Vec<Layer>>> {
+        let mut layers = Vec::new();
+        let mut all = Difference::default();
+        for (task, difference) in stale {
+            layers.extend(task.from.iter().flat_map(|summary| summary.layers.iter().cloned()));
+            all.added.extend_from_slice(&difference.added);
+            all.taken_back.extend_from_slice(&difference.taken_back);
+        }
+        for (changed, sign) in [(all.added, Sign::Added), (all.taken_back, Sign::TakenBack)] {
+            let count = changed.len();
+            let mut blocks = self.query.chain.scan().read(changed);
+            let groups = self.aggregate(recipe, &mut blocks, count, &mut BlockTimings::default()).await?;
+            let layer = groups.and_then(|groups| groups.map(|groups| recipe.layer(&groups, sign)).transpose());
+            let Ok(layer) = layer else { return Ok(None) };
+            layers.extend(layer);
+        }
+        Ok(Some(layers))
     }
 
     /// The summary of just the task's rows, if one can be had. It takes the blocks of the difference from `blocks`.
@@ -225,7 +264,7 @@ impl ReuseCounters {
         if task.from.is_none() {
             return add(&self.made, "silt_reuse_summaries_made_total", 1);
         }
-        let corrected = live_rows(&difference.added) + live_rows(&difference.taken_back);
+        let corrected = difference.rows();
         add(&self.reused, "silt_reuse_summaries_reused_total", 1);
         add(&self.rows_reused, "silt_reuse_rows_reused_total", live_rows(&task.blocks));
         add(&self.rows_corrected, "silt_reuse_rows_corrected_total", corrected);

@@ -1,6 +1,7 @@
 //! The last step of the aggregates that the planner computes from an `array_agg` of their values. See
 //! `planner/dialect/collectors.rs`.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
@@ -11,14 +12,17 @@ use datafusion::arrow::compute::{partition, take};
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Field, Float64Type, IntervalMonthDayNanoType, IntervalUnit,
 };
-use datafusion::logical_expr::ScalarUDF;
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, ScalarUDF, lit};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::value_lists::{RankInList, selector};
 use crate::error::{from_arrow, from_datafusion};
 use crate::functions::array_order::comparable;
 use crate::functions::float_sum::{checked_add, empty_total};
-use crate::functions::{Call, Function, LazyUdf, Nulls};
+use crate::functions::{Call, Function, LazyUdf, Nulls, literal_text};
 use crate::types::NUMERIC;
 use crate::types::convert::plain;
 use crate::types::interval::Interval;
@@ -102,10 +106,10 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     // An array of fractions gives an array of results.
     fn for_fractions(types: &[&DataType], result: DataType) -> Option<DataType> {
         match types {
-            [_, DataType::List(item)] if !item.data_type().is_nested() && !result.is_nested() => {
+            [_, DataType::List(item), ..] if !item.data_type().is_nested() && !result.is_nested() => {
                 Some(DataType::new_list(result, true))
             }
-            [_, fraction] if !fraction.is_nested() => Some(result),
+            [_, fraction, ..] if !fraction.is_nested() => Some(result),
             _ => None,
         }
     }
@@ -174,9 +178,32 @@ fn floats(values: &ArrayRef) -> Result<Vec<f64>> {
     Ok(plain(values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten().collect())
 }
 
+/// Takes the sort out of a percentile of numbers or times, which can be found without one. The call gains a third argument, which says
+/// whether the order descends.
+pub fn skip_sort(call: &mut ScalarFunction, schema: &DFSchema) {
+    if let ("percentile_of" | "discrete_percentile_of", [Expr::ScalarFunction(sort), _]) = (call.name(), &call.args[..])
+        && let [values, direction, ..] = &sort.args[..]
+        && (sort.name() == "array_sort" || sort.name().starts_with("sort_by_keys"))
+        && let Some(direction @ ("ASC" | "DESC")) = literal_text(direction)
+        && matches!(values.get_type(schema), Ok(DataType::List(item)) if selector(item.data_type()).is_some())
+    {
+        let descends = direction == "DESC";
+        call.args[0] = values.clone();
+        call.args.push(lit(descends));
+    }
+}
+
+/// One percentile of one row's array, which has `count` values that are not null.
+#[derive(Clone, Copy)]
+struct WantedPercentile {
+    row: usize,
+    count: usize,
+    fraction: f64,
+}
+
 /// Computes a percentile for each fraction in the second argument, which has one for each row or an array of them. `compute`
-/// is given the row of each, and its value.
-fn percentiles(call: &Call, compute: impl Fn(&[(usize, Option<f64>)]) -> Result<ArrayRef>) -> Result<ArrayRef> {
+/// is given `None` for those that are null.
+fn percentiles(call: &Call, compute: impl Fn(&[Option<WantedPercentile>]) -> Result<ArrayRef>) -> Result<ArrayRef> {
     let given = call.array(1)?;
     let lists = given.as_list_opt::<i32>();
     let fractions =
@@ -185,16 +212,21 @@ fn percentiles(call: &Call, compute: impl Fn(&[(usize, Option<f64>)]) -> Result<
     let places = |row: usize| {
         lists.map_or(row..row + 1, |it| it.value_offsets()[row] as usize..it.value_offsets()[row + 1] as usize)
     };
-    let wanted = (0..given.len()).flat_map(|row| fractions[places(row)].iter().map(move |&fraction| (row, fraction)));
-    let wanted = Vec::from_iter(wanted);
-    if wanted.iter().any(|(_, fraction)| fraction.is_some_and(|it| !(0.0..=1.0).contains(&it))) {
-        return Err(Error::invalid(SqlState::OUT_OF_RANGE, "a percentile must be between 0 and 1"));
+    let groups = call.array(0)?;
+    let count = |items: Option<ArrayRef>| items.map_or(0, |items| items.len() - items.logical_null_count());
+    let counts = Vec::from_iter(groups.as_list::<i32>().iter().map(count));
+    let mut wanted = Vec::new();
+    for (row, &count) in counts.iter().enumerate() {
+        for &fraction in &fractions[places(row)] {
+            if fraction.is_some_and(|it| !(0.0..=1.0).contains(&it)) {
+                return Err(Error::invalid(SqlState::OUT_OF_RANGE, "a percentile must be between 0 and 1"));
+            }
+            wanted.push(fraction.filter(|_| count > 0).map(|fraction| WantedPercentile { row, count, fraction }));
+        }
     }
     let results = compute(&wanted)?;
     let Some(lists) = lists else { return Ok(results) };
-    let groups = call.array(0)?;
-    let has_values = |items: Option<ArrayRef>| items.is_some_and(|items| items.null_count() < items.len());
-    let valid = groups.as_list::<i32>().iter().enumerate().map(|(row, items)| lists.is_valid(row) && has_values(items));
+    let valid = counts.iter().enumerate().map(|(row, &count)| lists.is_valid(row) && count > 0);
     let offsets = OffsetBuffer::from_lengths(lists.offsets().lengths());
     let field = Field::new_list_field(results.data_type().clone(), true);
     Ok(Arc::new(ListArray::new(field.into(), offsets, results, Some(valid.collect()))))
@@ -216,56 +248,66 @@ fn interpolate<T: ArrowPrimitiveType>(
     call: &Call,
     between: impl Fn(T::Native, T::Native, f64) -> Result<T::Native>,
 ) -> Result<ArrayRef> {
-    let arrays = call.array(0)?;
-    let (arrays, zone) = (arrays.as_list::<i32>(), call.zone()?);
-    let of = |&(row, fraction): &(usize, Option<f64>)| {
-        let Some(fraction) = fraction.filter(|_| arrays.is_valid(row)) else { return Ok(None) };
-        let values = crate::types::convert::cast(&arrays.value(row), &T::DATA_TYPE, &zone)?;
-        let values = Vec::from_iter(values.as_primitive::<T>().iter().flatten());
-        let rank = fraction * values.len().saturating_sub(1) as f64;
-        let around = values.get(rank as usize).zip(values.get(rank.ceil() as usize));
-        around
-            .map(|(&low, &high)| if rank.fract() == 0.0 { Ok(low) } else { between(low, high, rank.fract()) })
-            .transpose()
-    };
-    percentiles(call, |wanted| Ok(Arc::new(wanted.iter().map(of).collect::<Result<PrimitiveArray<T>>>()?)))
+    let rank = |it: WantedPercentile| it.fraction * (it.count - 1) as f64;
+    percentiles(call, |wanted| {
+        let around = items_at(call, wanted, |it| [rank(it) as usize, rank(it).ceil() as usize])?;
+        let around = crate::types::convert::cast(&around, &T::DATA_TYPE, &call.zone()?)?;
+        let result = |(wanted, &[low, high]): (&Option<WantedPercentile>, &[T::Native; 2])| {
+            let share = wanted.map(|it| rank(it).fract());
+            share.map(|share| if share == 0.0 { Ok(low) } else { between(low, high, share) }).transpose()
+        };
+        let results = wanted.iter().zip(around.as_primitive::<T>().values().as_chunks().0).map(result);
+        Ok(Arc::new(results.collect::<Result<PrimitiveArray<T>>>()?))
+    })
 }
 
 /// `discrete_percentile_of(sorted array, fraction)`: the first item at or past that fraction of them.
 fn discrete_percentile(call: &Call) -> Result<ArrayRef> {
-    percentiles(call, |wanted| {
-        pick_items(call, wanted.iter().copied(), |fraction, items| {
-            Ok(fraction.map(|fraction| ((fraction * items.len() as f64).ceil() as usize).saturating_sub(1)))
-        })
-    })
+    let rank = |it: WantedPercentile| [((it.fraction * it.count as f64).ceil() as usize).saturating_sub(1)];
+    percentiles(call, |wanted| items_at(call, wanted, rank))
+}
+
+/// For each percentile, the items of its array that have these ranks. The array is sorted, unless that was [skipped](skip_sort).
+fn items_at<const N: usize>(
+    call: &Call,
+    wanted: &[Option<WantedPercentile>],
+    ranks: impl Fn(WantedPercentile) -> [usize; N],
+) -> Result<ArrayRef> {
+    let arrays = call.borrowed_array(0)?.as_list::<i32>();
+    let is_sorted = call.argument_count() == 2;
+    let counts_back = !is_sorted && call.array(2)?.as_boolean().has_true();
+    let places = |it: WantedPercentile| {
+        ranks(it).map(|rank| Some((it.row, if counts_back { it.count - 1 - rank } else { rank })))
+    };
+    let places: Vec<RankInList> = wanted.iter().flat_map(|wanted| wanted.map_or([None; N], places)).collect();
+    if !is_sorted {
+        let select = selector(&arrays.value_type()).ok_or_else(|| Error::internal("these values must be sorted"))?;
+        return Ok(select(arrays, &places));
+    }
+    let picks = places.iter().map(|place| place.map(|(row, rank)| (present_items(arrays, row).start + rank) as u64));
+    take(arrays.values(), &UInt64Array::from_iter(picks), None).map_err(|error| from_arrow(&error))
 }
 
 /// `mode_of(sorted array)`: the item of the first of the longest runs.
 pub(crate) fn mode(call: &Call, comparable: impl Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
-    pick_items(call, (0..call.rows()).map(|row| (row, ())), |(), items| {
-        let runs = partition(&[comparable(&items)?]).map_err(|error| from_arrow(&error))?.ranges();
-        Ok(runs.into_iter().rev().max_by_key(|run| run.len()).map(|run| run.start))
-    })
-}
-
-/// For each wanted row, one of the items that are not null in its sorted array, the first argument, or null if that has none.
-fn pick_items<T>(
-    call: &Call,
-    wanted: impl Iterator<Item = (usize, T)>,
-    choose: impl Fn(T, ArrayRef) -> Result<Option<usize>>,
-) -> Result<ArrayRef> {
-    let arrays = call.array(0)?;
-    let arrays = arrays.as_list::<i32>();
-    let picks = wanted.map(|(row, wish)| {
-        let items = arrays.value(row);
-        let count = items.len() - items.logical_null_count();
-        if arrays.is_null(row) || count == 0 {
+    let arrays = call.borrowed_array(0)?.as_list::<i32>();
+    let pick = |row| {
+        let places = present_items(arrays, row);
+        if arrays.is_null(row) || places.is_empty() {
             return Ok(None);
         }
-        // The nulls of a sorted array are all at one end.
-        let first = if items.is_null(0) { items.len() - count } else { 0 };
-        let offset = arrays.value_offsets()[row] as usize + first;
-        Ok(choose(wish, items.slice(first, count))?.map(|item| (offset + item) as u64))
-    });
-    take(arrays.values(), &picks.collect::<Result<UInt64Array>>()?, None).map_err(|error| from_arrow(&error))
+        let items = comparable(&arrays.values().slice(places.start, places.len()))?;
+        let runs = partition(&[items]).map_err(|error| from_arrow(&error))?.ranges();
+        Ok(runs.into_iter().rev().max_by_key(|run| run.len()).map(|run| (places.start + run.start) as u64))
+    };
+    let picks = (0..call.rows()).map(pick).collect::<Result<UInt64Array>>()?;
+    take(arrays.values(), &picks, None).map_err(|error| from_arrow(&error))
+}
+
+/// Where a sorted array's items that are not null lie, among those of all the arrays. Its nulls are all at one end.
+fn present_items(arrays: &ListArray, row: usize) -> Range<usize> {
+    let (items, start) = (arrays.value(row), arrays.value_offsets()[row] as usize);
+    let nulls = items.logical_null_count();
+    let first = if nulls > 0 && items.is_null(0) { start + nulls } else { start };
+    first..first + items.len() - nulls
 }

@@ -6,3 +6,4 @@ pub(super) mod digest;
 mod moments;
 pub(super) mod offsets;
 pub(super) mod statistics;
+pub mod value_lists;

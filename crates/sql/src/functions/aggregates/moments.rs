@@ -66,6 +66,21 @@ impl Moments {
         self.count = count;
     }
 
+    /// The same as merging the point `(x, 0)` into a set of such points, but quick while all is finite.
+    #[inline]
+    pub fn add_value(&mut self, x: f64) {
+        let (count, sum) = (self.count + 1.0, self.x.sum + x);
+        let gap = x * count - sum;
+        // It is NaN for the first point too.
+        let squares = self.x.squares + gap * gap / (count * self.count);
+        if squares.is_finite() {
+            self.count = count;
+            self.x = Axis { sum, squares };
+        } else {
+            self.merge(Self::of_point(x, 0.0));
+        }
+    }
+
     pub fn has_overflowed(&self) -> bool {
         self.x.squares.is_infinite() || self.y.squares.is_infinite()
     }
@@ -96,6 +111,17 @@ impl FromIterator<Moments> for Moments {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn adding_a_value_is_merging_its_point() {
+        let values = [0.0, -0.0, 0.1, -7.0, 1e154, f64::MAX, f64::MIN, f64::INFINITY, f64::NAN];
+        for (a, b, c) in itertools::iproduct!(values, values, values) {
+            let merged: Moments = [a, b, c].into_iter().map(|x| Moments::of_point(x, 0.0)).collect();
+            let mut added = Moments::default();
+            [a, b, c].into_iter().for_each(|x| added.add_value(x));
+            assert_eq!(format!("{:?}", (added.count, added.x)), format!("{:?}", (merged.count, merged.x)));
+        }
+    }
 
     #[test]
     fn the_moments_do_not_depend_on_how_the_points_were_divided() {

@@ -114,7 +114,12 @@ impl WindowUDFImpl for Offset {
     }
 
     fn limit_effect(&self, arguments: &[Arc<dyn PhysicalExpr>]) -> LimitEffect {
-        if self.can_stream(arguments) { self.streaming.inner().limit_effect(arguments) } else { LimitEffect::Unknown }
+        match self.kind {
+            _ if !self.can_stream(arguments) => LimitEffect::Unknown,
+            // This means the same as no effect, but DataFusion makes it unknown for `IGNORE NULLS`, as it does that of `lead`.
+            OffsetKind::Lag => LimitEffect::Relative(0),
+            _ => self.streaming.inner().limit_effect(arguments),
+        }
     }
 }
 

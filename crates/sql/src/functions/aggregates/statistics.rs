@@ -21,7 +21,7 @@ use datafusion::logical_expr::{
 
 use super::moments::{ENCODED_BYTES, Moments};
 use crate::error::to_datafusion;
-use crate::functions::float_sum::overflow;
+use crate::functions::float_sum::{kept, overflow};
 use crate::functions::numeric::is_exact;
 use crate::functions::numeric::totals::Formula;
 use crate::functions::sliding::check_if_long;
@@ -221,6 +221,11 @@ fn for_each_point(
     Ok(())
 }
 
+/// The values of the only argument, if they need no cast.
+fn plain_floats(arguments: &[ArrayRef]) -> Option<&[f64]> {
+    if let [only] = arguments { Some(only.as_primitive_opt::<Float64Type>()?.values()) } else { None }
+}
+
 /// Calls `visit` with the number of each row of partial states, and each set of moments in it.
 fn for_each_state(states: &[ArrayRef], mut visit: impl FnMut(usize, Moments)) {
     for (row, state) in states[0].as_binary::<i32>().iter().enumerate() {
@@ -246,7 +251,15 @@ impl GroupsAccumulator for GroupedMoments {
         group_count: usize,
     ) -> Result<()> {
         self.sets.resize(group_count, Moments::default());
-        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point))
+        let Some(values) = plain_floats(arguments) else {
+            return for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point));
+        };
+        let add = |row: usize| self.sets[groups[row]].add_value(values[row]);
+        match kept(&arguments[0], filter) {
+            Some(kept) => kept.valid_indices().for_each(add),
+            None => (0..groups.len()).for_each(add),
+        }
+        Ok(())
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {

@@ -3,6 +3,7 @@
 //! A member of a `JSONB` value in normal form is itself in normal form, so a changed value needs only its changed
 //! levels written again.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -48,15 +49,22 @@ pub(super) fn place(index: i32, length: usize) -> Option<usize> {
 }
 
 /// The text of a JSON string, or any other value as it is written. A JSON null is no text at all.
-pub(super) fn as_text(json: &str) -> Result<Option<String>> {
-    if !json.starts_with('"') {
-        return Ok((json != "null").then(|| json.to_owned()));
+pub(super) fn borrowed_text(json: &str) -> Result<Option<Cow<'_, str>>> {
+    let Some(inner) = json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) else {
+        return Ok((json != "null").then_some(json.into()));
+    };
+    if !inner.contains('\\') {
+        return Ok(Some(inner.into()));
     }
     let text: String = serde_json::from_str(json).map_err(unreadable)?;
     if text.contains('\0') {
         return Err(Error::invalid(SqlState::INVALID_TEXT, "\\u0000 cannot be converted to text"));
     }
-    Ok(Some(text))
+    Ok(Some(text.into()))
+}
+
+pub(super) fn as_text(json: &str) -> Result<Option<String>> {
+    Ok(borrowed_text(json)?.map(Cow::into_owned))
 }
 
 pub(super) fn string(text: &str) -> String {

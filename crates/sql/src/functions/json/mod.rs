@@ -8,7 +8,9 @@ mod document;
 pub mod marked;
 pub(super) mod members;
 pub mod order;
+mod skim;
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
@@ -16,13 +18,19 @@ use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use self::document::{Level, as_text, place, string};
+use self::document::{Level, as_text, borrowed_text, place, string};
 use super::Call;
 use super::rowwise::{Row, TextArray};
 use super::text::{int, invalid_argument};
 
 pub(super) fn member<'a>(json: &'a str, name: &str) -> Result<Option<&'a str>> {
-    Ok(if let Level::Object(members) = Level::read(json)? { members.get(name).copied() } else { None })
+    check_if_long(json)?;
+    skim::members_named(json, name).try_fold(None, |_, last| last.map(Some))
+}
+
+/// Every row may have the same huge document.
+fn check_if_long(json: &str) -> Result<()> {
+    if json.len() < 4096 { Ok(()) } else { crate::cancel::check() }
 }
 
 pub(super) fn element(json: &str, index: i32) -> Result<Option<&str>> {
@@ -58,10 +66,10 @@ pub(super) fn at_path<'a>(json: &'a str, path: TextArray) -> Result<Option<&'a s
         let [step, rest @ ..] = path else { return Ok(Some(json)) };
         let Some(step) = step else { break };
         if json.starts_with('{') {
-            let mut named = members::members(json)?;
-            named.retain(|(name, _)| name == step);
+            check_if_long(json)?;
+            let named = skim::members_named(json, step).collect::<Result<Vec<_>>>()?;
             let has_namesake = has_namesake || named.len() > 1;
-            pending.extend(named.into_iter().map(|(_, member)| (member, rest, has_namesake)));
+            pending.extend(named.into_iter().map(|member| (member, rest, has_namesake)));
         } else if let Ok(index) = step.trim_ascii_start().parse() {
             // PostgreSQL counts from the end of the first of those arrays, and uses that place in all of them.
             if index < 0 && has_namesake {
@@ -80,8 +88,8 @@ pub(super) fn at_steps<'a>(row: Row<'a>) -> Result<Option<&'a str>> {
     at_path(row.text(0), (1..row.argument_count()).map(|argument| row.optional_text(argument)).collect())
 }
 
-pub(super) fn text_of(json: Option<&str>) -> Result<Option<String>> {
-    json.map_or(Ok(None), as_text)
+pub(super) fn text_of(json: Option<&str>) -> Result<Option<Cow<'_, str>>> {
+    json.map_or(Ok(None), borrowed_text)
 }
 
 pub(super) fn type_name(json: &str) -> Result<&'static str> {
@@ -176,10 +184,10 @@ fn without_zeros(scalar: &str) -> &str {
 
 /// `?`: whether the text is a key of the object, an element of the array, or the string itself.
 pub(super) fn has_key(json: &str, key: &str) -> Result<bool> {
-    Ok(match Level::read(json)? {
-        Level::Object(members) => members.contains_key(key),
-        Level::Array(elements) => elements.contains(&&*string(key)),
-        Level::Scalar(scalar) => scalar == string(key),
+    Ok(match type_name(json)? {
+        "object" => member(json, key)?.is_some(),
+        "array" => elements_of(json)?.contains(&&*string(key)),
+        _ => json.trim_ascii() == string(key),
     })
 }
 

@@ -8,7 +8,7 @@ use super::{LISTS, List, ListEntry};
 use crate::functions::rowwise::{Row, TEXT_ARRAY, TEXT_ARRAYS};
 use crate::functions::signature::Type::{self, *};
 use crate::functions::text::{self, encodings, format, int, like};
-use crate::functions::{Call, bpchar, regex};
+use crate::functions::{Call, bpchar, literal_text, regex};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["text", "varchar", "character varying", "char", "character", "bpchar", "name", "bytea", "uuid"]);
@@ -62,12 +62,10 @@ fn measuring(list: &mut List) {
     list.postgres("bit_length")
         .delegate(&[Text], Int4, string::bit_length())
         .kernel(&[Bytea], Int4, |call| call.map1(|bytes: &[u8]| int(bytes.len() * 8)));
-    list.postgres("strpos").kernel(&[Text, Text], Int4, |call| call.map2(text::position));
-    list.postgres("position").kernel(&[Text, Text], Int4, |call| call.map2(text::position)).kernel(
-        &[Bytea, Bytea],
-        Int4,
-        |call| call.map2(text::position_in_bytes),
-    );
+    list.postgres("strpos").kernel(&[Text, Text], Int4, text::position);
+    list.postgres("position")
+        .kernel(&[Text, Text], Int4, text::position)
+        .kernel(&[Bytea, Bytea], Int4, |call| call.map2(text::position_in_bytes));
     list.postgres("starts_with").delegate(&[Text, Text], Bool, string::starts_with());
     list.postgres("ascii").delegate(&[Text], Int4, string::ascii());
     list.postgres("get_byte").kernel(&[Bytea, Int4], Int4, |call| call.map2(text::get_byte));
@@ -111,7 +109,7 @@ fn building(list: &mut List) {
     list.postgres("lower").kernel(&[Text], Text, |call| call.map1(text::lower));
     list.postgres("initcap").kernel(&[Text], Text, |call| call.map1(text::initcap));
     list.postgres("chr").kernel(&[Int4], Text, |call| call.map1(text::chr));
-    list.postgres("replace").kernel(&[Text, Text, Text], Text, |call| call.map3(text::replace));
+    list.postgres("replace").kernel(&[Text, Text, Text], Text, text::replace);
     list.postgres("translate").kernel(&[Text, Text, Text], Text, |call| call.map3(text::translate));
     list.postgres("overlay")
         .kernels(&[Text, Text, Int4], &[Int4], Text, |call| call.map_arguments(text::overlay))
@@ -169,13 +167,6 @@ fn wildcards(list: &mut List) {
             let as_text = |bytes| call_kernel("bytes_as_characters", &[Bytea], vec![bytes]);
             entry.inline(&[Bytea, Bytea], Bool, move |operands| like(operands.into_iter().map(as_text).collect()));
         }
-    }
-}
-
-fn literal_text(expr: &Expr) -> Option<&str> {
-    match expr {
-        Expr::Cast(cast) if cast.field.data_type().is_string() => literal_text(&cast.expr),
-        _ => expr.as_literal()?.try_as_str()?,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::List;
 use crate::functions::signature::Type::*;
-use crate::functions::{casts, limits, misplaced_signal, records};
+use crate::functions::{casts, limits, measured, misplaced_signal, records};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["oid", "regclass", "regtype", "regproc", "regprocedure", "regnamespace", "regrole"]);
@@ -52,7 +52,8 @@ pub(super) fn list(list: &mut List) {
     )
     .planned();
     list.internal("pg_cast named_cast typed_case is_between numeric").scalars(casts::all());
-    list.internal("within_memory room_to_repeat join_texts only_row raise_error").scalars(limits::all());
+    list.internal("room_to_repeat join_texts only_row raise_error").scalars(limits::all());
+    list.internal("measured_repeat measured_array_repeat measured_range").scalars(measured::all());
     list.internal("struct named_struct get_field");
     list.refused("arrow_cast arrow_try_cast arrow_field arrow_metadata arrow_typeof cast_to_type try_cast_to_type");
     list.refused("with_metadata file_row_index input_file_name union_extract union_tag nvl2");

@@ -31,6 +31,8 @@ use crate::error::from_arrow;
 
 /// How often a kernel asks whether its query has been cancelled.
 const ROWS_PER_CHECK: usize = 128;
+/// How often it asks whether its query has room for the results.
+const BYTES_PER_CHECK: usize = 16 << 10;
 
 /// A Rust type that an argument is read as. A date is an `i32`, a time or timestamp an `i64`, and a decimal an `i128`.
 pub trait Input<'a>: Sized {
@@ -99,11 +101,15 @@ macro_rules! collected {
     ($($native:ty: $array:ty),*) => {$(
         impl Output for $native {
             fn collect(rows: impl Iterator<Item = Result<Option<Self>>>, _: &DataType) -> Result<ArrayRef> {
-                let mut built_bytes = 0;
+                let (mut built_bytes, mut checked_bytes) = (0, 0);
                 let rows = rows.map(|row| {
                     let value = row?;
                     built_bytes += value.as_ref().map_or(0, |value| value.len());
-                    check_size(built_bytes).map(|()| value)
+                    if built_bytes - checked_bytes >= BYTES_PER_CHECK {
+                        check_size(built_bytes)?;
+                        checked_bytes = built_bytes;
+                    }
+                    Ok(value)
                 });
                 Ok(Arc::new(rows.collect::<Result<$array>>()?))
             }

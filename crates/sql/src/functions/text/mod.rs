@@ -15,6 +15,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
 use datafusion::arrow::datatypes::{DataType, Field, Int32Type};
 use itertools::Itertools;
+use memchr::memmem::Finder;
 use silt_core::error::SqlState;
 use silt_core::names::split_names;
 use silt_core::{Error, Result};
@@ -38,8 +39,20 @@ pub(super) fn int(count: usize) -> Result<i32> {
 }
 
 /// DataFusion's takes as long as the text times what is wanted, and cannot be cancelled.
-pub(super) fn position(text: &str, wanted: &str) -> Result<i32> {
-    int(memchr::memmem::find(text.as_bytes(), wanted.as_bytes()).map_or(0, |start| text[..start].chars().count() + 1))
+pub(super) fn position(call: &Call) -> Result<ArrayRef> {
+    let mut finder = Finder::new("");
+    call.map2(|text: &str, wanted| {
+        let start = finder_of(wanted, &mut finder).find(text.as_bytes());
+        int(start.map_or(0, |start| text[..start].chars().count() + 1))
+    })
+}
+
+/// Most calls look for the same text in every row, so the last row's searcher is kept.
+fn finder_of<'a, 'f>(wanted: &'a str, last: &'f mut Finder<'a>) -> &'f Finder<'a> {
+    if last.needle() != wanted.as_bytes() {
+        *last = Finder::new(wanted);
+    }
+    last
 }
 
 pub(super) fn position_in_bytes(bytes: &[u8], wanted: &[u8]) -> Result<i32> {
@@ -140,6 +153,11 @@ pub(super) fn split_part<'a>(text: &'a str, separator: &str, field: i32) -> Resu
     let part = match field {
         0 => return Err(invalid_argument("field position must not be zero")),
         _ if separator.is_empty() => (field.unsigned_abs() == 1).then_some(text),
+        1.. if let &[byte] = separator.as_bytes() => {
+            let mut ends = memchr::memchr_iter(byte, text.as_bytes());
+            let start = if field == 1 { Some(0) } else { ends.nth(field as usize - 2).map(|end| end + 1) };
+            start.map(|start| &text[start..ends.next().unwrap_or(text.len())])
+        }
         1.. => text.split(separator).nth(field as usize - 1),
         // Separators that overlap are found from the left, even when fields are counted from the right.
         _ => {
@@ -228,14 +246,25 @@ pub(super) fn initcap(text: &str) -> Result<String> {
     Ok(letters.collect())
 }
 
-pub(super) fn replace<'a>(text: &'a str, old: &str, new: &str) -> Result<Cow<'a, str>> {
-    if old.is_empty() || !text.contains(old) {
-        return Ok(text.into());
-    }
-    if new.len() > old.len() {
-        check_size(text.matches(old).count().saturating_mul(new.len()))?;
-    }
-    Ok(text.replace(old, new).into())
+pub(super) fn replace(call: &Call) -> Result<ArrayRef> {
+    let mut finder = Finder::new("");
+    call.map3(|text: &str, old: &str, new: &str| {
+        let finder = finder_of(old, &mut finder);
+        let find = |from: usize| Some(from + finder.find(&text.as_bytes()[from..])?);
+        let Some(first) = find(0).filter(|_| !old.is_empty()) else { return Ok(Cow::from(text)) };
+        let starts = std::iter::successors(Some(first), |start| find(start + old.len()));
+        let mut size_bytes = text.len();
+        if new.len() > old.len() {
+            size_bytes = starts.clone().count().saturating_mul(new.len() - old.len()).saturating_add(size_bytes);
+            check_size(size_bytes)?;
+        }
+        let (mut replaced, mut copied) = (String::with_capacity(size_bytes), 0);
+        for start in starts {
+            replaced.extend([&text[copied..start], new]);
+            copied = start + old.len();
+        }
+        Ok((replaced + &text[copied..]).into())
+    })
 }
 
 pub(super) fn translate(text: &str, old: &str, new: &str) -> Result<String> {

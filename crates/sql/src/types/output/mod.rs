@@ -32,6 +32,9 @@ use super::{BaseType, NUMERIC, PgType, TimeZone, numeric_casts};
 /// PostgreSQL's binary dates count from the year 2000.
 pub(super) const DAYS_TO_2000: i32 = 10_957;
 
+/// What a value takes besides itself: a length, or quotes and a comma.
+const FRAMING_BYTES: usize = 4;
+
 pub struct Printer {
     ty: PgType,
     values: ArrayRef,
@@ -72,8 +75,6 @@ impl Printer {
 
     /// About how much a value takes in either form. Values that share their bytes in memory can be far larger when written.
     pub fn size_bytes(&self, row: usize) -> usize {
-        /// A length, or quotes and a comma.
-        const FRAMING_BYTES: usize = 4;
         FRAMING_BYTES
             + match (&self.items, self.values.data_type()) {
                 _ if self.is_null(row) => 0,
@@ -81,8 +82,25 @@ impl Printer {
                 (None, DataType::Utf8View) => self.values.as_string_view().value(row).len() + self.padding(row),
                 (None, DataType::Binary) => 2 * self.values.as_binary::<i32>().value(row).len(),
                 (None, &NUMERIC) => NumericBytes::from(self.values.as_binary_view().value(row)).text_bytes(),
-                (None, ty) => 2 * ty.primitive_width().unwrap_or(8),
+                (None, ty) => fixed_size_bytes(ty),
             }
+    }
+
+    /// The same for many values together. Most types need no look at each.
+    pub fn size_of(&self, rows: std::ops::Range<usize>) -> usize {
+        let is_padded = matches!(self.ty.base, BaseType::Column(ColumnType::Char { .. }));
+        match self.values.data_type() {
+            _ if rows.len() == 1 => self.size_bytes(rows.start),
+            DataType::Utf8View if !is_padded => {
+                let views = &self.values.as_string_view().views()[rows];
+                // The low bits of a view are its length.
+                views.iter().map(|&view| FRAMING_BYTES + view as u32 as usize).sum()
+            }
+            DataType::Utf8View | DataType::Binary | DataType::List(_) | &NUMERIC => {
+                rows.map(|row| self.size_bytes(row)).sum()
+            }
+            ty => rows.len() * (FRAMING_BYTES + fixed_size_bytes(ty)),
+        }
     }
 
     /// Appends a value that is not null.
@@ -294,6 +312,11 @@ impl Printer {
     }
 }
 
+fn fixed_size_bytes(ty: &DataType) -> usize {
+    const UUID_BYTES: usize = 36;
+    if matches!(ty, DataType::FixedSizeBinary(_)) { UUID_BYTES } else { 3 * ty.primitive_width().unwrap_or(1).min(10) }
+}
+
 fn is_list(ty: &DataType) -> bool {
     matches!(ty, DataType::List(_))
 }
@@ -328,7 +351,32 @@ fn integer(value: impl itoa::Integer, out: &mut Vec<u8>) {
 }
 
 pub fn hex(bytes: &[u8], out: &mut Vec<u8>) {
-    out.extend(bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|digit| b"0123456789abcdef"[digit as usize]));
+    let start = out.len();
+    out.resize(start + 2 * bytes.len(), 0);
+    for (pair, byte) in out[start..].as_chunks_mut().0.iter_mut().zip(bytes) {
+        *pair = [byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[digit as usize]);
+    }
+}
+
+/// The last digits of a number.
+fn digits<const COUNT: usize>(mut number: u32) -> [u8; COUNT] {
+    let mut digits = [0; COUNT];
+    for digit in digits.iter_mut().rev() {
+        *digit = b'0' + (number % 10) as u8;
+        number /= 10;
+    }
+    digits
+}
+
+/// Puts zeros before a number that has fewer digits.
+fn padded<const COUNT: usize>(number: u64, out: &mut Vec<u8>) {
+    if number < 10_u64.pow(COUNT as u32) { out.extend(digits::<COUNT>(number as u32)) } else { integer(number, out) }
+}
+
+/// Two numbers of two digits, each after the separator.
+fn two_pairs(separator: u8, numbers: [u32; 2], out: &mut Vec<u8>) {
+    let [first, second] = numbers.map(digits::<2>);
+    out.extend([separator, first[0], first[1], separator, second[0], second[1]]);
 }
 
 /// The shortest digits that read back as the same value.
@@ -352,15 +400,18 @@ pub fn date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
     const DAYS_PER_CYCLE: i64 = 146_097;
     let day = chrono::NaiveDate::default() + chrono::Days::new(days.rem_euclid(DAYS_PER_CYCLE) as u64);
     let year = i64::from(day.year()) + 400 * days.div_euclid(DAYS_PER_CYCLE);
-    put(out, format_args!("{:04}-{:02}-{:02}", if year > 0 { year } else { 1 - year }, day.month(), day.day()));
+    padded::<4>(if year > 0 { year } else { 1 - year } as u64, out);
+    two_pairs(b'-', [day.month(), day.day()], out);
     if year > 0 { b"" } else { b" BC" }
 }
 
 pub fn clock(micros: u64, out: &mut Vec<u8>) {
     let (seconds, fraction) = (micros / 1_000_000, micros % 1_000_000);
-    put(out, format_args!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
+    padded::<2>(seconds / 3600, out);
+    two_pairs(b':', [(seconds / 60 % 60) as u32, (seconds % 60) as u32], out);
     if fraction > 0 {
-        put(out, format_args!(".{fraction:06}"));
+        out.push(b'.');
+        padded::<6>(fraction, out);
         while out.pop_if(|digit| *digit == b'0').is_some() {}
     }
 }
@@ -376,7 +427,8 @@ pub fn timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) {
     clock(local.rem_euclid(DAY_MICROS) as u64, out);
     if let Some(offset) = offset {
         let seconds = offset.unsigned_abs();
-        put(out, format_args!("{}{:02}", if offset < 0 { '-' } else { '+' }, seconds / 3600));
+        out.push(if offset < 0 { b'-' } else { b'+' });
+        padded::<2>((seconds / 3600).into(), out);
         if seconds % 3600 > 0 {
             put(out, format_args!(":{:02}", seconds / 60 % 60));
         }
