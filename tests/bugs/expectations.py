@@ -43,7 +43,7 @@ def open_bugs():
 
 def expectation(marks, name):
     function = name.partition(".")[2]
-    if marks is None or f"fixed:{function}" in marks:
+    if marks is None or f"fixed:{function}" in marks or function.endswith("_control"):
         return "holds"
     return "race" if "race" in marks or f"race:{function}" in marks else "broken"
 
