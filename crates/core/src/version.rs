@@ -43,16 +43,17 @@ use crate::{Error, Result};
 /// 14. A mark in the bucket has the address at which it was put, and the catalog counts the marks that had no witness.
 /// 15. The catalog has the bounds of only some of a wide file's columns.
 ///     It also names the nodes that disagree about the store.
-/// 16. Not released yet, so its layout may still change.
-///     A column may be a plain `NUMERIC`, with a scale for each value.
-pub const DATA_VERSION: u16 = 16;
+/// 16. A column may be a plain `NUMERIC`, with a scale for each value.
+///     The catalog has checks, rollups, sources and kept checkpoints. There are backups.
+/// 17. Not released yet, so its layout may still change.
+pub const DATA_VERSION: u16 = 17;
 
 /// The data version of the last release. Layouts up to this one are frozen. A later one is open: `make formats` records it
 /// again at each change, so builds between two releases may not read each other's data.
-pub const RELEASED_DATA_VERSION: u16 = 15;
+pub const RELEASED_DATA_VERSION: u16 = 16;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
-pub const PROTOCOL_VERSION: u16 = 16;
+pub const PROTOCOL_VERSION: u16 = 17;
 
 thread_local! {
     /// Serde has no way to hand context to a nested field. Decoding never yields, so the thread can carry it.

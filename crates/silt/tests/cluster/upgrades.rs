@@ -23,7 +23,11 @@ fn archives() -> Vec<PathBuf> {
 
 /// Unpacks the archive, and moves its cluster to this test's ports.
 async fn unpack(archive: &Path) -> Cluster {
-    let cluster = Cluster::prepare(&["--set=fold.checkpoint_interval=500ms"]).await;
+    unpack_with(archive, &["--set=fold.checkpoint_interval=500ms"]).await
+}
+
+async fn unpack_with(archive: &Path, options: &[&str]) -> Cluster {
+    let cluster = Cluster::prepare(options).await;
     let mut tar = tokio::process::Command::new("tar");
     assert!(tar.arg("-xzf").arg(archive).arg("-C").arg(&cluster.dir).status().await.unwrap().success());
     let path = cluster.dir.join("cluster.json");
@@ -242,4 +246,28 @@ async fn a_newer_cluster_file_is_refused() {
     std::fs::write(cluster.dir.join("cluster.json"), format!("{{\"data_version\": {}}}", DATA_VERSION + 1)).unwrap();
     let output = cluster.try_silt(&["up"]).await;
     assert!(String::from_utf8_lossy(&output.stderr).contains("Upgrade to the build that wrote it"));
+}
+
+/// `since_16` made these.
+#[tokio::test]
+async fn the_past_and_the_backup_of_version_16_open_whole() {
+    let cluster =
+        unpack_with(&Path::new(FIXTURES).join("data-version-16.tar.gz"), &["--set=history.retention=876000h"]).await;
+    cluster.up().await;
+    let client = cluster.client(0).await;
+    let run = async |sql: &str| rows_with_retry(&client, sql).await;
+    run("UNDROP TABLE gone_folded").await;
+    run("RESTORE TABLE emptied_folded BEFORE TRUNCATE").await;
+    run("RESTORE TABLE prices_folded AS OF 'kept_folded'").await;
+    assert_eq!(run("SELECT (SELECT sum(n) FROM gone_folded), (SELECT sum(n) FROM emptied_folded)").await, ["28|15"]);
+    assert_eq!(run("SELECT n, price FROM sums_folded WHERE kind = 'a'").await, ["2|1.625"]);
+    assert_eq!(error_code(&client, "UPDATE prices_tail SET price = -1").await, "23514");
+    cluster.down().await;
+
+    let restored = cluster.prepare_another(&[]).await;
+    let output = restored.try_with_options(&["restore", "--from", cluster.dir.join("backup").to_str().unwrap()]).await;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let mut backed_up = expected(&cluster);
+    backed_up.retain(|relation, _| relation.ends_with("_folded"));
+    assert_contents(&restored.client(0).await, &backed_up).await;
 }
