@@ -19,10 +19,10 @@ use crate::changes::{MirrorChanges, SentChange};
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::SentRow;
 use crate::run::{SourceRun, SourceSetback, StaleTables, commit_patiently, table_in};
-use crate::{columns, shards};
+use crate::{columns, rewrite, shards};
 
 /// By the place of each table, how much of the stream a transaction has for it.
-type StreamBytes = BTreeMap<usize, usize>;
+pub(crate) type StreamBytes = BTreeMap<usize, usize>;
 
 pub(crate) struct ChangeApplier<'a> {
     pub run: &'a mut SourceRun,
@@ -149,7 +149,10 @@ impl<'a> ChangeApplier<'a> {
         let workspace = transaction.workspace();
         let mirror = table_in(workspace, self.run.source.tables[place].target()).await?;
         if self.run.source.options.shard_column.is_some() {
-            shards::delete_shard(workspace, &mirror, &self.run.source.name).boxed().await?;
+            let bytes = rewrite::truncate(self.run, &mut transaction, &mirror).boxed().await;
+            // If no commit can hold the deletes, this is a table to copy.
+            *self.open_bytes.entry(place).or_default() += *bytes.as_ref().unwrap_or(&shards::room_bytes(self.run)) as usize;
+            bytes?;
         } else {
             workspace.push_ddl(Ddl::Truncate { name: mirror.name.clone() }).await?;
         }
@@ -165,7 +168,7 @@ impl<'a> ChangeApplier<'a> {
             let known = &self.run.source.tables[place];
             match &self.run.source.options.shard_column {
                 Some(shard_column) => {
-                    self.run.alter_shared(&mut transaction, known.mirror, &found.table, shard_column).await?
+                    shards::alter(self.run, &mut transaction, known, &found.table, shard_column).await?
                 }
                 None => {
                     for table in known.copy.into_iter().chain([known.mirror]) {
@@ -195,7 +198,11 @@ impl<'a> ChangeApplier<'a> {
         self.is_full = false;
         self.last_commit = Instant::now();
         let outcome = if transaction.workspace().writes().has_ddl() {
-            tokio::spawn(std::future::ready(self.run.commit_ddl(transaction, position).await))
+            let outcome = self.run.commit_ddl(transaction, position).await;
+            if outcome.is_ok() {
+                rewrite::finish(self.run).await?;
+            }
+            tokio::spawn(std::future::ready(outcome))
         } else {
             self.run.set_position(&mut transaction, position);
             tokio::spawn(commit_patiently(transaction))
@@ -224,25 +231,25 @@ impl<'a> ChangeApplier<'a> {
 
     /// Call it when the following has ended, for whatever reason.
     pub async fn conclude(mut self, outcome: Result<Transaction, SourceSetback>) -> Result<Transaction, SourceSetback> {
-        let outcome = outcome.map_err(|setback| self.explain(setback));
+        let outcome = outcome.map_err(|setback| copy_if_too_large(setback, &self.open_bytes));
         if let Err(SourceSetback::Stale(_)) = outcome {
             // The run goes on, so it must know its position.
-            self.settle().await.map_err(|error| self.explain(error.into()))?;
+            self.settle().await.map_err(|error| copy_if_too_large(error.into(), &self.open_bytes))?;
         }
         outcome
     }
+}
 
-    /// A transaction that no commit can hold is made up for by a copy of the tables that it changed most.
-    fn explain(&self, setback: SourceSetback) -> SourceSetback {
-        match (setback, self.open_bytes.values().max()) {
-            (SourceSetback::Error(error), Some(&most)) if error.sql_state() == SqlState::LIMIT_EXCEEDED => {
-                let places = self.open_bytes.iter().filter(|(_, bytes)| **bytes >= most / 16).map(|(place, _)| *place);
-                SourceSetback::Stale(StaleTables {
-                    places: places.collect(),
-                    why: format!("no commit can hold what follows ({error})"),
-                })
-            }
-            (setback, _) => setback,
+/// A transaction that no commit can hold is made up for by a copy of the tables that it changed most.
+pub(crate) fn copy_if_too_large(setback: SourceSetback, changed: &StreamBytes) -> SourceSetback {
+    match (setback, changed.values().max()) {
+        (SourceSetback::Error(error), Some(&most)) if error.sql_state() == SqlState::LIMIT_EXCEEDED => {
+            let places = changed.iter().filter(|(_, bytes)| **bytes >= most / 16).map(|(place, _)| *place);
+            SourceSetback::Stale(StaleTables {
+                places: places.collect(),
+                why: format!("no commit can hold what follows ({error})"),
+            })
         }
+        (setback, _) => setback,
     }
 }

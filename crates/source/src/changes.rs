@@ -34,7 +34,7 @@ pub(crate) struct MirrorRows {
 
 impl MirrorRows {
     pub fn new(run: &SourceRun, mirror: &Arc<Table>, origin: &OriginTable) -> Result<Self> {
-        let shard = run.source.options.shard_column.as_ref().map(|_| run.source.name.clone());
+        let shard = run.source.shard_value(mirror.id);
         let targets = match shard {
             Some(_) => {
                 syntax::columns(mirror, origin.columns.iter().map(|column| &column.name)).map_err(Error::retry)?

@@ -5,10 +5,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use silt_core::catalog::{OriginTable, Table};
 use silt_core::change::Batch;
+use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_txn::table_write::TableWrite;
 use silt_txn::{Transaction, checks};
@@ -18,6 +20,7 @@ use tokio::task::JoinSet;
 use crate::changes::MirrorRows;
 use crate::postgres::describe::{FoundTable, quoted_name};
 use crate::run::{SourceRun, commit_patiently, table_in};
+use crate::shards;
 
 pub(crate) const MAX_CONNECTIONS: u64 = 4;
 
@@ -63,6 +66,8 @@ struct CopyReaders<R: RangeReader> {
     targets: Vec<CopyTargetTable>,
     ranges: parking_lot::Mutex<VecDeque<(usize, R::Range)>>,
     transaction: Mutex<Transaction>,
+    /// How much they have added to that.
+    transaction_bytes: AtomicU64,
 }
 
 struct CopyTargetTable {
@@ -88,7 +93,7 @@ impl<R: RangeReader> RowCopy<R> {
             targets.push(CopyTargetTable { origin: found.table, table, is_in_pieces: in_pieces.contains(&place) });
         }
         let transaction = Mutex::new(transaction);
-        let shared = Arc::new(CopyReaders { run: run.clone(), targets, ranges: self.ranges.into(), transaction });
+        let shared = Arc::new(CopyReaders { run: run.clone(), targets, ranges: self.ranges.into(), transaction, transaction_bytes: AtomicU64::new(0) });
         let mut readers =
             JoinSet::from_iter(self.connections.into_iter().map(|origin| shared.clone().read_all(origin).boxed()));
         while let Some(outcome) = readers.join_next().await {
@@ -115,12 +120,21 @@ impl<R: RangeReader> CopyReaders<R> {
         let _turn = self.run.node.copy_readers.acquire().await.map_err(Error::internal)?;
         origin.ask(&sql).await?;
         let mut rows = MirrorRows::new(&self.run, &target.table, &target.origin)?;
+        let mut version = target.table.schema.version;
         let mut last = None;
         loop {
             let (is_done, ()) = tokio::try_join!(fill(origin, &target.origin, &mut rows), self.write(target, last))?;
             last = Some(rows.take_batch());
             if is_done {
                 return self.write(target, last).await;
+            }
+            // Once another shard has altered the table, each piece would be refused, converted and sent again.
+            if target.is_in_pieces
+                && let Some(latest) = self.run.node.log().latest().catalog.tables.get(&target.table.id)
+                && latest.schema.version > version
+            {
+                version = latest.schema.version;
+                rows = MirrorRows::new(&self.run, latest, &target.origin)?;
             }
         }
     }
@@ -133,6 +147,11 @@ impl<R: RangeReader> CopyReaders<R> {
             add_batch(&mut own, &target.table, batch).await?;
             commit_patiently(own).await?;
         } else {
+            // The server's size is a guess, or that of compressed values.
+            let bytes = batch.size_bytes() as u64;
+            if self.transaction_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > 2 * shards::room_bytes(&self.run) {
+                return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the shard is too large for one commit"));
+            }
             add_batch(&mut *self.transaction.lock().await, &target.table, batch).await?;
         }
         self.run.progress(|progress| progress.rows_copied += rows);

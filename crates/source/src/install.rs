@@ -10,26 +10,24 @@
 //! One commit then has the other tables' last changes, puts the hidden tables in place, and moves the position. So no snapshot of
 //! Silt's shows a mixture, and a copy that is interrupted leaves only hidden tables, which the next one drops.
 //!
-//! A shard cannot replace a table that others feed. Its old rows are deleted, and its new ones written, in that one commit. Only a
-//! large first copy is committed in pieces, and queries leave out the shard until then.
+//! A shard cannot replace a table that others feed, so it [has its own way](crate::shard_copy) to that one commit.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use silt_core::catalog::{MirrorState, MirroredTable, SourceSlot};
+use silt_core::Result;
+use silt_core::catalog::{MirroredTable, SourceSlot};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
 use silt_log::ddl::SourceEvent;
 use silt_log::{Alteration, Ddl};
 use silt_txn::Transaction;
 
+use crate::apply::{StreamBytes, copy_if_too_large};
 use crate::copy_rows::{EstimatedSize, RangeReader, RowCopy, TableToCopy};
-use crate::run::{SourceRun, SourceSetback, commit_patiently, table_in};
-use crate::{columns, shards};
-
-/// So much of a shard, as its server stores it, is copied in one commit.
-const WHOLE_SHARD_BYTES: u64 = 32 << 20;
+use crate::run::{SourceRun, SourceSetback, table_in};
+use crate::{columns, rewrite, shard_copy};
 
 /// `catch_up` follows the other tables to the snapshot's `position`, and returns the open transaction that has the last of their changes.
 pub(crate) async fn install(
@@ -43,67 +41,67 @@ pub(crate) async fn install(
     let taken_at = run.now();
     run.progress(|progress| progress.rows_copied = 0);
     let is_shard = run.source.options.shard_column.is_some();
-    let advise = |error: Error| match error.sql_state() {
-        SqlState::LIMIT_EXCEEDED if is_shard => {
-            error.context("a shard's later copy must fit in one commit; DROP TABLE and ADD TABLE make a first one")
-        }
-        _ => error,
-    };
-    let mut transaction;
-    if let Some(shard_column) = run.source.options.shard_column.clone() {
-        let in_pieces = hide_large_shards(run, &tables, &sizes, &shard_column).await?;
-        transaction = catch_up(run).await?;
-        let whole = async {
-            for TableToCopy { place, found } in tables.iter().filter(|table| !in_pieces.contains(&table.place)) {
-                let id = run.source.tables[*place].mirror;
-                // Even a first copy may find rows, those of an earlier source of this name.
-                let mirror = table_in(transaction.workspace(), id).await?;
-                shards::delete_shard(transaction.workspace(), &mirror, &run.source.name).await?;
-                run.alter_shared(&mut transaction, id, &found.table, &shard_column).await?;
-            }
-            rows.read(run, transaction, &in_pieces).await
-        };
-        transaction = whole.await.map_err(advise)?;
+    let mut in_pieces = Vec::from_iter(tables.iter().map(|table| table.place));
+    let (held, filled);
+    if is_shard {
+        in_pieces = shard_copy::begin(run, &tables, &sizes).boxed().await?;
+        let mut transaction = catch_up(run).await?;
+        held = held_bytes(run, &mut transaction);
+        filled = shard_copy::read(run, rows, transaction, &in_pieces).boxed().await;
     } else {
         make_hidden_tables(run, &tables, &sizes).await?;
-        rows.read(run, run.begin().await?, &Vec::from_iter(tables.iter().map(|table| table.place))).await?;
-        transaction = catch_up(run).await?;
+        rows.read(run, run.begin().await?, &in_pieces).await?;
+        let mut transaction = catch_up(run).await?;
+        held = held_bytes(run, &mut transaction);
         for table in &tables {
             reshape(run, &mut transaction, table).await?;
         }
+        filled = Ok(transaction);
     }
-    let described = tables.into_iter().map(|table| (table.place, Arc::new(table.found.table)));
-    run.add_event(&mut transaction, SourceEvent::Described(described.collect())).await?;
-    let rows = run.progress(|progress| std::mem::take(&mut progress.rows_copied));
-    run.add_event(&mut transaction, SourceEvent::Copied { slot, rows }).await?;
-    run.commit_ddl(transaction, position).await.map_err(advise)?;
+    let has_rows_in_commit = in_pieces.len() < tables.len();
+    let was_filled = filled.is_ok();
+    match async { commit(run, filled?, tables, slot, position).await }.await {
+        Ok(()) => run.needs_pieces = false,
+        Err(error) if error.sql_state() == SqlState::LIMIT_EXCEEDED && has_rows_in_commit => {
+            // The tables still need their copy, so the caller comes back.
+            run.needs_pieces = true;
+            return Ok(run.reread().await?);
+        }
+        Err(error) if was_filled => return Err(copy_if_too_large(error.into(), &held)),
+        Err(error) => return Err(error.into()),
+    }
     run.note_current(Some(taken_at));
     if is_shard {
-        drop_unused_columns(run).await?;
+        rewrite::finish(run).await?;
+        shard_copy::drop_unused_columns(run).boxed().await?;
     }
     Ok(())
 }
 
-/// A column of a shared table goes once no shard, row or view has it.
-async fn drop_unused_columns(run: &mut SourceRun) -> Result<()> {
-    for (place, table) in run.source.clone().tables.iter().enumerate() {
-        let mut search = run.begin().await?;
-        let mirror = table_in(search.workspace(), table.mirror).await?;
-        for name in shards::unused_columns(&*search.workspace().catalog().await?, &mirror) {
-            if shards::has_values(search.workspace(), &mirror, &name).await? {
-                continue;
-            }
-            let mut transaction = run.begin().await?;
-            match run.alter(&mut transaction, mirror.id, vec![Alteration::DropColumn { name, if_exists: true }]).await {
-                Err(error) if error.sql_state() == SqlState::DEPENDENT_OBJECTS => continue,
-                altered => altered?,
-            }
-            // With this, the log checks that no shard has begun to use it meanwhile.
-            run.add_event(&mut transaction, SourceEvent::Described(vec![(place, table.origin.clone())])).await?;
-            run.commit_ddl(transaction, run.position).await?;
+/// How much the transaction has for each of the tables that have been followed to the snapshot.
+fn held_bytes(run: &SourceRun, transaction: &mut Transaction) -> StreamBytes {
+    let places = BTreeMap::from_iter(run.source.tables.iter().enumerate().map(|(place, it)| (it.mirror, place)));
+    let mut bytes = StreamBytes::new();
+    for write in transaction.workspace().writes_mut().table_writes_mut() {
+        if let Some(&place) = places.get(&write.table.id) {
+            *bytes.entry(place).or_default() += write.size_bytes() as usize;
         }
     }
-    Ok(())
+    bytes
+}
+
+async fn commit(
+    run: &mut SourceRun,
+    mut transaction: Transaction,
+    tables: Vec<TableToCopy>,
+    slot: SourceSlot,
+    position: u64,
+) -> Result<()> {
+    let described = tables.into_iter().map(|table| (table.place, Arc::new(table.found.table)));
+    run.add_event(&mut transaction, SourceEvent::Described(described.collect())).await?;
+    let rows = run.progress(|progress| std::mem::take(&mut progress.rows_copied));
+    run.add_event(&mut transaction, SourceEvent::Copied { slot, rows }).await?;
+    run.commit_ddl(transaction, position).await
 }
 
 async fn make_hidden_tables(run: &mut SourceRun, tables: &[TableToCopy], sizes: &[EstimatedSize]) -> Result<()> {
@@ -134,45 +132,4 @@ async fn reshape(run: &SourceRun, transaction: &mut Transaction, table: &TableTo
         workspace.push_ddl(Ddl::AlterTable { name, if_exists: false, alterations: without_key }).await?;
     }
     run.alter(transaction, *mirror, alterations).await
-}
-
-/// Makes ready for the copies that are to be committed in pieces, and returns the places of their tables. A small one is not, since
-/// hiding a shard and showing it each cost the table its rollups.
-async fn hide_large_shards(
-    run: &mut SourceRun,
-    tables: &[TableToCopy],
-    sizes: &[EstimatedSize],
-    shard_column: &str,
-) -> Result<Vec<usize>> {
-    let mut room_bytes = WHOLE_SHARD_BYTES.min(run.node.manager.resources().settings.max_transaction_bytes / 4);
-    let (mut large, mut transaction) = (Vec::new(), run.begin().await?);
-    for (TableToCopy { place, found }, size) in tables.iter().zip(sizes) {
-        let MirroredTable { mirror, state: MirrorState::Uncopied, .. } = run.source.tables[*place] else { continue };
-        match room_bytes.checked_sub(size.bytes) {
-            Some(left) => room_bytes = left,
-            None => {
-                run.alter_shared(&mut transaction, mirror, &found.table, shard_column).await?;
-                large.push(*place);
-            }
-        }
-    }
-    if !large.is_empty() {
-        run.add_event(&mut transaction, SourceEvent::ShardHidden(large.clone())).await?;
-        run.commit_ddl(transaction, run.position).await?;
-    }
-    for &place in &large {
-        let mut search = run.begin().await?;
-        let mirror = table_in(search.workspace(), run.source.tables[place].mirror).await?;
-        let mut leftovers = shards::keys_of_shard(search.workspace(), &mirror, &run.source.name).await?;
-        while let Some(keys) = leftovers.try_next().await? {
-            let mut deletion = run.begin().await?;
-            shards::delete(deletion.workspace(), &mirror, &keys).await?;
-            commit_patiently(deletion).await?;
-        }
-    }
-    if !large.is_empty() {
-        // This shuts out any deletion whose commit was in doubt.
-        run.note(SourceEvent::ShardHidden(large.clone())).await?;
-    }
-    Ok(large)
 }

@@ -158,10 +158,8 @@ async fn add_mirrors(
     let mut tables = Vec::new();
     for FoundTable { table, .. } in found {
         let (name, catalog) = (RelationName::new(&options.schema, &table.name), workspace.fresh_catalog().await?);
-        let is_shared =
-            |id| catalog.sources.feeding(id).is_some_and(|it| it.options.shard_column == options.shard_column);
         match (&options.shard_column, catalog.table_named(&name)) {
-            (Some(shard_column), Some(mirror)) if is_shared(mirror.id) => {
+            (Some(shard_column), Some(mirror)) if shards::may_join(&catalog, mirror, shard_column) => {
                 drop(shards::additions(mirror, &table, shard_column)?)
             }
             _ => create_mirror(workspace, &table, options).await?,

@@ -17,6 +17,8 @@ use tokio::sync::Semaphore;
 
 /// How many connections may be reading rows for copies. Each holds a few batches.
 const MAX_COPY_READERS: usize = 8;
+/// How many shards may be scanned for their rewrites. Each scan is a long query, beside those of users.
+const MAX_REWRITERS: usize = 2;
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// How much of their streams all the sources may hold outside their transactions' buffers.
 const UNBUFFERED_BYTES: usize = 16 << 20;
@@ -30,6 +32,7 @@ pub(crate) struct SourceNode {
     pub keys: Arc<SealingKeys>,
     pub alter_table: AlterTable,
     pub copy_readers: Semaphore,
+    pub rewriters: Semaphore,
     /// By the name of each position, how far the bucket alone has it.
     checkpointed: Mutex<BTreeMap<String, u64>>,
     sources: AtomicUsize,
@@ -38,7 +41,7 @@ pub(crate) struct SourceNode {
 impl SourceNode {
     pub fn new(manager: TransactionManager, keys: Arc<SealingKeys>, alter_table: AlterTable) -> Self {
         let copy_readers = Semaphore::new(MAX_COPY_READERS);
-        Self { manager, keys, alter_table, copy_readers, checkpointed: Mutex::default(), sources: AtomicUsize::new(0) }
+        Self { manager, keys, alter_table, copy_readers, rewriters: Semaphore::new(MAX_REWRITERS), checkpointed: Mutex::default(), sources: AtomicUsize::new(0) }
     }
 
     pub fn log(&self) -> &LogClient {

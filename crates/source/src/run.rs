@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::access::RoleId;
-use silt_core::catalog::{DatabaseSource, OriginTable, SourceKind, SourceState, Table, TaskClaim};
+use silt_core::catalog::{DatabaseSource, SourceKind, SourceState, Table, TaskClaim};
 use silt_core::error::{ErrorKind, SqlState};
 use silt_core::{Error, Result, TableId, UnixMillis};
 use silt_log::ddl::{SourceDdl, SourceEvent};
@@ -17,9 +17,8 @@ use crate::node::SourceNode;
 use crate::postgres::connection::{OriginConnection, position_text};
 use crate::postgres::inspect;
 use crate::postgres::slot::RunSlots;
-use crate::shards;
 
-const RESEND_PAUSE: Duration = Duration::from_millis(500);
+pub(crate) const RESEND_PAUSE: Duration = Duration::from_millis(500);
 const MAX_RESENDS: u32 = 1200;
 
 #[derive(Clone)]
@@ -30,6 +29,8 @@ pub(crate) struct SourceRun {
     pub source: Arc<DatabaseSource>,
     /// Silt has every transaction that PostgreSQL committed before this.
     pub position: u64,
+    /// Whether a shard has turned out too large for one commit, so that its next copy must be made in pieces.
+    pub needs_pieces: bool,
 }
 
 /// Tables that need a new copy, by their places among the source's.
@@ -100,23 +101,6 @@ impl SourceRun {
         let altered =
             (self.node.alter_table)(transaction, Ddl::AlterTable { name, if_exists: false, alterations }).await;
         altered.map(drop).map_err(|error| error.context(place))
-    }
-
-    /// Gives a table that other shards feed the columns that this one needs.
-    pub async fn alter_shared(
-        &self,
-        transaction: &mut Transaction,
-        table: TableId,
-        origin: &OriginTable,
-        shard_column: &str,
-    ) -> Result<()> {
-        transaction.catalog().await?;
-        let additions = shards::additions(&*table_in(transaction.workspace(), table).await?, origin, shard_column)?;
-        // Another shard may have made the same change just now.
-        let has_lost_race = |error: &Error| error.sql_state() == SqlState::DUPLICATE_COLUMN;
-        self.alter(transaction, table, additions)
-            .await
-            .map_err(|it| if has_lost_race(&it) { Error::retry(it) } else { it })
     }
 
     /// Commits a transaction that has DDL, and waits until this node's catalog shows it.

@@ -2,17 +2,19 @@
 //!
 //! Such a table has every column that any of its shards has, by name, in the widest of their types.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use futures::{FutureExt, TryStreamExt};
-use silt_core::catalog::{Catalog, MirrorState, OriginTable, Table};
+use silt_core::catalog::{Catalog, MirroredTable, OriginTable, Table};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result, Schema, Value};
+use silt_core::{Column, ColumnDefault, ColumnType, ConstraintKind, Error, Result, Schema, Value};
 use silt_log::Alteration;
+use silt_log::ddl::Premise;
 use silt_query::RowStream;
-use silt_txn::WriteMode;
+use silt_txn::{Transaction, WriteMode};
 use silt_txn::table_write::KeySelection;
 use silt_txn::table_writer::TableWriter;
 use silt_txn::values::syntax;
@@ -20,6 +22,35 @@ use silt_txn::workspace::Workspace;
 
 use crate::columns::{addition, schema_of};
 use crate::postgres::describe::quoted_name;
+use crate::run::{SourceRun, table_in};
+
+/// So much of a shard is replaced in one commit. Pieces would cost the table its rollups.
+const ONE_COMMIT_BYTES: u64 = 32 << 20;
+/// A generous guess of what the delete of one row takes.
+const DELETE_BYTES: u64 = 128;
+
+pub(crate) fn room_bytes(run: &SourceRun) -> u64 {
+    ONE_COMMIT_BYTES.min(run.node.manager.resources().settings.max_transaction_bytes / 4)
+}
+
+/// Whether a shard may join a table that exists: one that shards feed, or one that is still as its last shard left it.
+pub(crate) fn may_join(catalog: &Catalog, mirror: &Table, shard_column: &str) -> bool {
+    if let Some(source) = catalog.sources.feeding(mirror.id) {
+        return source.options.shard_column.as_deref() == Some(shard_column);
+    }
+    let (schema, first) = (&mirror.schema, &mirror.schema.columns[0]);
+    let is_plain = |it: &Column| {
+        (it.nullable || schema.key.contains(&it.id))
+            && it.default == ColumnDefault::Constant(Value::Null)
+            && it.second_digits.is_none()
+    };
+    // Otherwise any user could make a table of that name, and be given the source's rows.
+    catalog.access.is_superuser(catalog.access.relation(&mirror.name).owner)
+        && (&*first.name, first.ty, first.id) == (shard_column, ColumnType::Text, schema.key[0])
+        && schema.columns.iter().all(is_plain)
+        && schema.version_column.is_none()
+        && schema.constraints.iter().all(|it| matches!(it.kind, ConstraintKind::PrimaryKey))
+}
 
 fn key_names(schema: &Schema) -> Vec<&str> {
     schema.key.iter().filter_map(|&id| Some(&*schema.column(id)?.name)).collect()
@@ -53,14 +84,35 @@ pub(crate) fn additions(mirror: &Table, table: &OriginTable, shard_column: &str)
     Ok(alterations)
 }
 
-/// The columns of a shared table that no shard has any more.
+/// Gives the shared table of `known` the columns that the shard has `now`.
+pub(crate) async fn alter(
+    run: &SourceRun,
+    transaction: &mut Transaction,
+    known: &MirroredTable,
+    now: &OriginTable,
+    shard_column: &str,
+) -> Result<()> {
+    let catalog = transaction.catalog().await?;
+    let mirror = table_in(transaction.workspace(), known.mirror).await?;
+    if now.columns.iter().any(|new| known.origin.columns.iter().all(|old| old.name != new.name)) {
+        // Until this commits, one shard could drop the column and another add a namesake, which would lack this one's values.
+        transaction.workspace().rely_on([Premise::definition(&catalog, &mirror.name)]);
+    }
+    let altered = run.alter(transaction, mirror.id, additions(&mirror, now, shard_column)?).await;
+    // Another shard may have added or widened the same column just now.
+    let version_in = |catalog: &Catalog| catalog.tables.get(&mirror.id).map(|table| table.schema.version);
+    let has_lost_race = version_in(&run.node.log().latest().catalog) > version_in(&catalog);
+    altered.map_err(|it| if has_lost_race || it.sql_state() == SqlState::DUPLICATE_COLUMN { Error::retry(it) } else { it })
+}
+
+/// The columns of a shared table that no shard has any more, and no copy that is under way.
 pub(crate) fn unused_columns(catalog: &Catalog, mirror: &Table) -> Vec<String> {
     let tables = catalog.sources.feeders(mirror.id).flat_map(|source| &source.tables);
-    let tables =
-        Vec::from_iter(tables.filter(|table| table.mirror == mirror.id && table.state != MirrorState::Uncopied));
-    let is_used = |name: &str| tables.iter().flat_map(|table| &table.origin.columns).any(|column| column.name == name);
-    let unused = mirror.schema.columns.iter().filter(|it| !mirror.schema.key.contains(&it.id) && !is_used(&it.name));
-    unused.map(|column| column.name.clone()).collect()
+    let followed = tables.filter(|table| table.mirror == mirror.id).flat_map(|table| &table.origin.columns);
+    let copied = catalog.sources.rewrites(mirror.id).flat_map(|rewrite| &rewrite.columns);
+    let used = BTreeSet::from_iter(followed.map(|column| &column.name).chain(copied));
+    let is_unused = |it: &&Column| !mirror.schema.key.contains(&it.id) && !used.contains(&it.name);
+    mirror.schema.columns.iter().filter(is_unused).map(|column| column.name.clone()).collect()
 }
 
 /// Queries the table as the transaction has it, with the rows of its hidden shards too.
@@ -83,23 +135,69 @@ pub(crate) async fn has_values(workspace: &mut Workspace, mirror: &Arc<Table>, c
     rows.map_err(Error::retry)?.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await
 }
 
-pub(crate) async fn keys_of_shard(workspace: &mut Workspace, mirror: &Arc<Table>, shard: &str) -> Result<RowStream> {
-    let key = mirror.schema.key.iter().filter_map(|&id| mirror.schema.column(id));
-    let fields = Vec::from_iter(key.map(|column| syntax::field("shared", column)));
+/// The shard column is the first of `columns`.
+async fn search_shard(
+    workspace: &mut Workspace,
+    mirror: &Arc<Table>,
+    columns: Vec<&Column>,
+    shard: &str,
+) -> Result<RowStream> {
+    let fields = Vec::from_iter(columns.into_iter().map(|column| syntax::field("shared", column)));
     let name = Expr::value(ast::Value::SingleQuotedString(shard.to_owned()));
     let filter = Expr::BinaryOp { left: fields[0].clone().into(), op: BinaryOperator::Eq, right: name.into() };
     search(workspace, mirror, fields, filter).boxed().await
 }
 
+pub(crate) async fn keys_of_shard(workspace: &mut Workspace, mirror: &Arc<Table>, shard: &str) -> Result<RowStream> {
+    let key = mirror.schema.key.iter().filter_map(|&id| mirror.schema.column(id)).collect();
+    search_shard(workspace, mirror, key, shard).await
+}
+
+pub(crate) async fn rows_of_shard(workspace: &mut Workspace, mirror: &Arc<Table>, shard: &str) -> Result<RowStream> {
+    search_shard(workspace, mirror, mirror.schema.columns.iter().collect(), shard).await
+}
+
+async fn own_keys(run: &SourceRun, workspace: &mut Workspace, mirror: &Arc<Table>) -> Result<RowStream> {
+    keys_of_shard(workspace, mirror, &run.source.shard_value(mirror.id).expect("the source is a shard")).await
+}
+
+/// About what it takes to delete the shard's rows, unless that is over `max_bytes`. It is zero only if there are none.
+pub(crate) async fn deletion_bytes(
+    run: &SourceRun,
+    workspace: &mut Workspace,
+    mirror: &Arc<Table>,
+    max_bytes: u64,
+) -> Result<Option<u64>> {
+    let mut keys = own_keys(run, workspace, mirror).await?;
+    let mut bytes = 0;
+    while let Some(batch) = keys.try_next().await? {
+        bytes += batch.num_rows() as u64 * DELETE_BYTES;
+        if bytes > max_bytes {
+            return Ok(None);
+        }
+    }
+    Ok(Some(bytes))
+}
+
 /// No read set is needed, since nobody else may write a shard's rows.
-pub(crate) async fn delete(workspace: &mut Workspace, mirror: &Table, keys: &RecordBatch) -> Result<()> {
-    let mut writer = TableWriter::begin(workspace, &mirror.name, WriteMode::Delete, &key_names(&mirror.schema)).await?;
-    writer.write_batch(keys).boxed().await?;
+pub(crate) async fn write(
+    workspace: &mut Workspace,
+    mirror: &Table,
+    mode: WriteMode,
+    columns: &[&str],
+    rows: &RecordBatch,
+) -> Result<()> {
+    let mut writer = TableWriter::begin(workspace, &mirror.name, mode, columns).await?;
+    writer.write_batch(rows).boxed().await?;
     writer.finish().boxed().await.map(drop)
 }
 
-pub(crate) async fn delete_shard(workspace: &mut Workspace, mirror: &Arc<Table>, shard: &str) -> Result<()> {
-    let mut keys = keys_of_shard(workspace, mirror, shard).await?;
+pub(crate) async fn delete(workspace: &mut Workspace, mirror: &Table, keys: &RecordBatch) -> Result<()> {
+    write(workspace, mirror, WriteMode::Delete, &key_names(&mirror.schema), keys).await
+}
+
+pub(crate) async fn delete_shard(run: &SourceRun, workspace: &mut Workspace, mirror: &Arc<Table>) -> Result<()> {
+    let mut keys = own_keys(run, workspace, mirror).await?;
     while let Some(batch) = keys.try_next().await? {
         delete(workspace, mirror, &batch).await?;
     }

@@ -19,7 +19,7 @@ use crate::postgres::connection::OriginConnection;
 use crate::postgres::inspect::{ServerIdentity, identify};
 use crate::postgres::slot;
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow, is_lasting};
-use crate::{kafka, mysql};
+use crate::{kafka, mysql, rewrite};
 
 /// Lets this query node run sources. It must keep polling what this returns.
 pub fn serve(
@@ -42,7 +42,7 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
     drop(catalog);
     let name = source.position_name();
     let position = node.log().sources().await?.iter().find(|(it, _)| *it == name).map_or(0, |(_, position)| *position);
-    let mut run = SourceRun { node, claim, source, position };
+    let mut run = SourceRun { node, claim, source, position, needs_pieces: false };
     run.progress(|progress| progress.rows_copied = 0);
     run.note_current(run.source.current_at);
     match run.source.state {
@@ -71,6 +71,10 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
             stop(&mut run, &error).await?;
         }
     }
+    // One that has failed may have let go of a table, but only by an `ALTER SOURCE`, after which it has settled.
+    if run.source.state == SourceState::Paused {
+        rewrite::settle(&mut run).await?;
+    }
     // ALTER SOURCE or DROP SOURCE ends this run.
     std::future::pending().await
 }
@@ -93,6 +97,8 @@ async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
 
 async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
     loop {
+        rewrite::settle(run).await?;
+        rewrite::wait_for_namesakes(run).await?;
         let outcome = match run.source.kind() {
             SourceKind::Kafka => kafka::mirror(run).boxed().await.map_err(SourceSetback::Error),
             SourceKind::Mysql => mysql::mirror(run).boxed().await,
@@ -137,15 +143,15 @@ async fn connect(run: &mut SourceRun) -> Result<(OriginConnection, String)> {
 }
 
 async fn clean_up(run: &mut SourceRun, owns_slot: bool) -> Result<()> {
-    let remove = async {
+    let remove = async |run: &SourceRun| {
         let origin = &mut OriginConnection::for_sql(&run.address()?).await?;
         run.slots().clear(origin, "").await?;
         origin.execute(&format!("DROP PUBLICATION IF EXISTS {}", run.source.publication)).await
     };
-    if owns_slot
-        && run.source.kind() == SourceKind::Postgres
-        && let Err(error) = remove.await
-    {
+    let has_slot = owns_slot && run.source.kind() == SourceKind::Postgres && !run.source.is_forced_out;
+    let removed = if has_slot { remove(run).await } else { Ok(()) };
+    rewrite::settle(run).await?;
+    if let Err(error) = removed {
         let error = error.context("its slot is not dropped yet");
         run.report(SourceState::Dropping, Some(error.message.clone())).await?;
         return Err(error);

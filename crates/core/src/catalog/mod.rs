@@ -23,6 +23,7 @@ mod roster;
 mod rules;
 mod search_path;
 mod shared_sequences;
+mod shard;
 mod source;
 mod tablet;
 
@@ -49,6 +50,7 @@ pub use self::relation::{Annotations, OnCommit, View};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
 pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_system_schema};
+pub use self::shard::{RewriteStage, ShardRewrite};
 pub use self::source::{
     DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginPartition, OriginTable,
     OriginTopic, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,

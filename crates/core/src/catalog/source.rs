@@ -3,12 +3,13 @@
 //! A source's position is not here. It is committed with the rows, as the sequence of [`DatabaseSource::position_name`].
 //! So are the offsets in Kafka's partitions.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::Catalog;
+use super::{Catalog, RewriteStage, ShardRewrite};
 use crate::error::SqlState;
 use crate::{ClusterTaskId, Epoch, Error, Result, TableId, UnixMillis};
 
@@ -37,6 +38,12 @@ pub struct DatabaseSource {
     pub current_at: Option<UnixMillis>,
     /// Topics whose tables are to be made once a record tells their columns.
     pub awaited_topics: Vec<String>,
+    /// It counts as feeding their tables until they are done, even if it has been dropped.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub rewrites: Vec<ShardRewrite>,
+    /// Whether it was dropped with `FORCE`, and is kept only for its rewrites.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub is_forced_out: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,6 +193,7 @@ struct FedTable {
     feeders: Vec<ClusterTaskId>,
     /// Whether any copy has come in, even that of a source which has since been dropped.
     is_copied: bool,
+    /// The unfinished first copies from before data version 17, until a source adopts them as its rewrites.
     hidden_shards: Vec<String>,
 }
 
@@ -193,7 +201,7 @@ struct FedTable {
 pub enum SourceEdit {
     Put(Arc<DatabaseSource>),
     Remove(ClusterTaskId),
-    /// Until a source of this name follows the table.
+    /// Only older log entries lead to this.
     HideShard(TableId, String),
 }
 
@@ -230,7 +238,7 @@ impl DatabaseSource {
 
     pub fn shown_state(&self) -> &'static str {
         match self.state {
-            SourceState::Running if self.needs_copy() => "copying",
+            SourceState::Running if self.needs_copy() || !self.rewrites.is_empty() => "copying",
             SourceState::Running => "following",
             SourceState::Failed => "failed",
             SourceState::Dropping => "dropping",
@@ -244,8 +252,21 @@ impl DatabaseSource {
         self.tables.iter_mut().for_each(MirroredTable::make_stale);
     }
 
+    /// The value of the shard column in the rows that it now writes to this table, if it is a shard.
+    pub fn shard_value(&self, table: TableId) -> Option<String> {
+        self.options.shard_column.as_ref()?;
+        let has_alias = |it: &&ShardRewrite| matches!(it.stage, RewriteStage::Beside | RewriteStage::Replacing);
+        Some(self.rewrite_of(table).filter(has_alias).map_or_else(|| self.name.clone(), ShardRewrite::alias))
+    }
+
+    /// That of its own shard.
+    pub fn rewrite_of(&self, table: TableId) -> Option<&ShardRewrite> {
+        self.rewrites.iter().find(|it| it.table == table && it.shard == self.name)
+    }
+
     fn fed_tables(&self) -> impl Iterator<Item = TableId> {
-        self.tables.iter().flat_map(|table| [table.mirror].into_iter().chain(table.copy))
+        let followed = self.tables.iter().flat_map(|table| [table.mirror].into_iter().chain(table.copy));
+        BTreeSet::from_iter(followed.chain(self.rewrites.iter().map(|it| it.table))).into_iter()
     }
 }
 
@@ -271,10 +292,29 @@ impl DatabaseSources {
         self.feeders(table).next()
     }
 
-    /// The shards of which the table has only a part of a copy. Queries must leave out their rows. A change to these raises the
-    /// version of the table's schema, so that no plan outlasts it.
+    /// The shards of which the table has a part of a first copy, for which no source has a rewrite.
     pub fn hidden_shards(&self, table: TableId) -> &[String] {
         self.by_table.get(&table).map_or(&[], |fed| &fed.hidden_shards)
+    }
+
+    /// Whether any of its tables has such a shard.
+    pub fn has_unowned_parts(&self, source: &DatabaseSource) -> bool {
+        source.tables.iter().any(|table| !self.hidden_shards(table.mirror).is_empty())
+    }
+
+    pub fn rewrites(&self, table: TableId) -> impl Iterator<Item = &ShardRewrite> {
+        self.feeders(table).flat_map(|source| &source.rewrites).filter(move |it| it.table == table)
+    }
+
+    /// Whether another source is at work on the rows that have this one's name.
+    pub fn is_rewritten_by_another(&self, source: &DatabaseSource, table: TableId) -> bool {
+        let others = self.feeders(table).filter(|other| other.task != source.task);
+        others.flat_map(|other| &other.rewrites).any(|it| it.table == table && it.shard == source.name)
+    }
+
+    /// The values of the shard column in the rows that queries must leave out.
+    pub fn hidden_values(&self, table: TableId) -> impl Iterator<Item = String> {
+        self.hidden_shards(table).iter().cloned().chain(self.rewrites(table).filter_map(ShardRewrite::hidden_value))
     }
 
     /// Gives the slots of a cluster that can never run again to its successor.
@@ -301,6 +341,9 @@ impl DatabaseSources {
                 fed.is_copied = true;
                 fed.hidden_shards.retain(|hidden| *hidden != source.name);
             }
+            for rewrite in &source.rewrites {
+                self.by_table[&rewrite.table].hidden_shards.retain(|hidden| *hidden != rewrite.shard);
+            }
             self.by_task.insert(task, source.clone());
         }
         for table in &old_tables {
@@ -316,7 +359,11 @@ impl Catalog {
     pub fn check_not_fed(&self, table: TableId, writer: Option<ClusterTaskId>) -> Result<()> {
         match self.sources.by_table.get(&table) {
             Some(fed) if writer.is_none_or(|writer| !fed.feeders.contains(&writer)) => {
-                Err(self.refusal(table, "which alone may change it until DROP SOURCE"))
+                let why = match self.sources.feeders(table).flat_map(|it| &it.tables).any(|it| it.mirror == table) {
+                    true => "which alone may change it until DROP SOURCE",
+                    false => "which lets go of it once it has cleared up after a copy: try again soon",
+                };
+                Err(self.refusal(table, why))
             }
             _ => Ok(()),
         }
@@ -332,9 +379,10 @@ impl Catalog {
 
     /// The same for whoever would take its files, and so could leave out no rows.
     pub fn check_whole(&self, table: TableId) -> Result<()> {
-        match self.sources.hidden_shards(table) {
-            [] => self.check_copied(table),
-            [shard, ..] => Err(self.refusal(table, &format!("and the copy of its shard \"{shard}\" is not finished"))),
+        let in_pieces = self.sources.rewrites(table).filter(|it| it.is_in_pieces()).map(|it| &it.shard);
+        match in_pieces.chain(self.sources.hidden_shards(table)).next() {
+            None => self.check_copied(table),
+            Some(shard) => Err(self.refusal(table, &format!("and the copy of its shard \"{shard}\" is not finished"))),
         }
     }
 

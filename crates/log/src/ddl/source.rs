@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{RoleId, denied};
 use silt_core::catalog::{
     COPIES_SCHEMA, Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, MirrorState, MirroredTable,
-    OriginTable, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
+    OriginTable, RewriteStage, ShardRewrite, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
 };
 use silt_core::error::SqlState;
 use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, TableId, UnixMillis};
@@ -26,7 +26,8 @@ pub enum SourceDdl {
         options: SourceOptions,
         publication: String,
     },
-    /// With `force`, nothing is removed from the origin, and a source that is still being dropped is forgotten too.
+    /// With `force`, nothing is removed from the origin, and a source that is still being dropped is forgotten too, once its
+    /// rewrites are done.
     Drop {
         name: String,
         if_exists: bool,
@@ -73,11 +74,15 @@ pub enum SourceEvent {
         slot: SourceSlot,
         rows: u64,
     },
-    /// The source is a shard, and is about to commit its first copy of these tables in pieces.
+    /// Only older log entries have this. A shard was about to commit its first copy of these tables in pieces.
     ShardHidden(Vec<usize>),
     Timeline(String),
     /// These tables are about to take in their topics from the beginning.
     CatchUpBegun(Vec<usize>),
+    /// These are now all of the source's rewrites.
+    Rewrites(Vec<ShardRewrite>),
+    /// The source is to remove what `ShardHidden` has hidden in its tables, whoever wrote that.
+    PartsAdopted,
 }
 
 impl SourceDdl {
@@ -136,6 +141,8 @@ impl SourceDdl {
                     rows_copied: 0,
                     current_at: None,
                     awaited_topics: Vec::new(),
+                    rewrites: Vec::new(),
+                    is_forced_out: false,
                 };
                 SourceDraft { catalog, source, edits: vec![Edit::Task(catalog.tasks.create(Self::TASK_KIND)?)] }.put()
             }
@@ -146,8 +153,10 @@ impl SourceDdl {
                     draft.end_run();
                     std::mem::take(&mut draft.source.tables).iter().for_each(|table| draft.leave(table.mirror));
                     draft.source.state = SourceState::Dropping;
+                    let is_done = draft.source.rewrites.is_empty();
+                    draft.source.is_forced_out = *force && !is_done;
                     edits.extend(draft.put());
-                    edits.extend(force.then_some(Edit::Source(SourceEdit::Remove(source.task))));
+                    edits.extend((*force && is_done).then_some(Edit::Source(SourceEdit::Remove(source.task))));
                 }
                 if edits.is_empty() && !if_exists {
                     return Err(Self::no_such_source(name));
@@ -181,6 +190,7 @@ impl SourceDraft<'_> {
     /// A new generation shuts out the present run. The next one finds what is left to do.
     fn end_run(&mut self) {
         self.drop_copies();
+        self.source.rewrites.retain(ShardRewrite::is_in_pieces);
         self.source.error = None;
         self.edits.extend(self.catalog.tasks.by_id.get(&self.source.task).map(|task| {
             let next = ClusterTask { generation: task.generation + 1, ..ClusterTask::clone(task) };
@@ -322,6 +332,13 @@ impl SourceDraft<'_> {
                     self.edits.push(next_version(self.catalog, table, table));
                 }
             }
+            SourceEvent::Rewrites(rewrites) => return self.set_rewrites(rewrites),
+            SourceEvent::PartsAdopted => {
+                for &MirroredTable { mirror: table, .. } in &self.source.tables {
+                    let part = |shard| ShardRewrite { table, shard, stage: RewriteStage::Hidden, columns: Vec::new() };
+                    self.source.rewrites.extend(self.catalog.sources.hidden_shards(table).iter().cloned().map(part));
+                }
+            }
             SourceEvent::CopyBegun(tables) => self.begin_copy(tables)?,
             SourceEvent::Copied { slot, rows } => {
                 self.source.slot = Some(slot.clone());
@@ -334,15 +351,40 @@ impl SourceDraft<'_> {
         Ok(self.put())
     }
 
+    fn set_rewrites(mut self, rewrites: &[ShardRewrite]) -> Result<Vec<Edit>> {
+        let before = std::mem::replace(&mut self.source.rewrites, rewrites.to_vec());
+        let new = Vec::from_iter(rewrites.iter().filter(|it| !before.contains(it)));
+        let sources = &self.catalog.sources;
+        for rewrite in &new {
+            if !sources.feeders(rewrite.table).any(|feeder| feeder.task == self.source.task) {
+                return Err(Error::retry("the source has been altered"));
+            }
+            self.check_columns(rewrite.table, rewrite.columns.iter())?;
+        }
+        let changed = before.iter().filter(|it| !rewrites.contains(it)).chain(new);
+        let tables = BTreeSet::from_iter(changed.filter(|it| it.is_in_pieces()).map(|it| it.table));
+        // These come first, since the source may be about to let go of their tables.
+        let versions = Vec::from_iter(tables.into_iter().map(|table| next_version(self.catalog, table, table)));
+        Ok([versions, self.put()].concat())
+    }
+
     /// One shard may drop a column that none has, just as another begins to use it.
     fn check_shared_columns(&self, place: usize) -> Result<()> {
-        let mirror = &self.catalog.tables[&self.source.tables[place].mirror];
+        if self.source.options.shard_column.is_none() {
+            return Ok(());
+        }
+        let (sources, mirror) = (&self.catalog.sources, self.source.tables[place].mirror);
+        let theirs = sources.feeders(mirror).filter(|other| other.task != self.source.task).flat_map(|it| &it.tables);
+        let theirs = theirs.filter(|table| table.mirror == mirror && table.state != MirrorState::Uncopied);
+        let followed = theirs.chain([&self.source.tables[place]]).flat_map(|table| &table.origin.columns);
+        let copied = sources.rewrites(mirror).flat_map(|rewrite| &rewrite.columns);
+        self.check_columns(mirror, followed.map(|column| &column.name).chain(copied))
+    }
+
+    fn check_columns<'a>(&self, table: TableId, mut used: impl Iterator<Item = &'a String>) -> Result<()> {
+        let mirror = &self.catalog.tables[&table];
         let names = BTreeSet::from_iter(mirror.schema.columns.iter().map(|column| &column.name));
-        let others = self.catalog.sources.feeders(mirror.id).filter(|other| other.task != self.source.task);
-        let theirs = others.flat_map(|other| &other.tables);
-        let theirs = theirs.filter(|table| table.mirror == mirror.id && table.state != MirrorState::Uncopied);
-        let mut used = theirs.chain([&self.source.tables[place]]).flat_map(|table| &table.origin.columns);
-        if self.source.options.shard_column.is_some() && used.any(|column| !names.contains(&column.name)) {
+        if used.any(|name| !names.contains(name)) {
             return Err(Error::retry(format!("another source has altered {} meanwhile", mirror.name)));
         }
         Ok(())
@@ -365,6 +407,15 @@ impl SourceDraft<'_> {
     }
 
     fn finish_copy(&mut self) {
+        self.source.rewrites.retain_mut(|rewrite| {
+            if rewrite.shard != self.source.name || rewrite.shows_alias() {
+                return true;
+            }
+            self.edits.extend(rewrite.is_in_pieces().then(|| next_version(self.catalog, rewrite.table, rewrite.table)));
+            let has_old_rows = rewrite.stage == RewriteStage::Beside;
+            rewrite.stage = RewriteStage::Replacing;
+            has_old_rows
+        });
         for table in &mut self.source.tables {
             table.state = MirrorState::Following;
             // A piece of the copy whose commit was in doubt may still be on its way. The next version refuses it.

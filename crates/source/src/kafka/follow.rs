@@ -327,6 +327,7 @@ impl TopicFollower<'_> {
                 return Ok(Some(FollowerEnding::Truncated { place, at_micros }));
             }
             TopicChange::Truncate { .. } => {
+                self.commit().boxed().await?;
                 self.applier.truncate(place).boxed().await?;
                 self.applier.is_full = true;
                 self.note_delete(index, &record, lsn);

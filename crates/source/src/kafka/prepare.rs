@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use silt_core::catalog::{MirrorState, OriginTable};
-use silt_core::{Result, TableId};
+use silt_core::Result;
 use silt_log::ddl::SourceEvent;
 
 use super::cluster::{EARLIEST, KafkaCluster, LATEST};
 use super::partition::{PartitionPosition, PartitionReader};
-use crate::run::{SourceRun, cannot_follow, commit_patiently, table_in};
-use crate::shards;
+use crate::rewrite;
+use crate::run::{SourceRun, cannot_follow, table_in};
 
 /// A record's time may be by the broker's clock, and its envelope's is by Debezium's.
 const CLOCK_SLACK_MILLIS: i64 = 600_000;
@@ -79,7 +78,7 @@ pub(super) async fn readers(run: &mut SourceRun, cluster: &mut KafkaCluster) -> 
     Ok(readers)
 }
 
-/// A first copy goes straight to its table. A later one goes to a hidden table, unless it is a shard's, whose old rows are deleted first.
+/// A first copy goes straight to its table. A later one goes to a hidden table, or if it is a shard's, beside its old rows.
 async fn begin_copies(run: &mut SourceRun, cluster: &KafkaCluster) -> Result<()> {
     let source = run.source.clone();
     let is_due = |state| matches!(state, MirrorState::Uncopied | MirrorState::Stale);
@@ -105,7 +104,7 @@ async fn begin_copies(run: &mut SourceRun, cluster: &KafkaCluster) -> Result<()>
             continue;
         }
         if table.state == MirrorState::Stale {
-            delete_shard_in_pieces(run, table.mirror).await?;
+            rewrite::begin_beside(run, &mut transaction, table.mirror).await?;
         }
         let prefix = format!("{} ", table.mirror.0);
         let own = stored.iter().filter(|(name, _)| name.starts_with(&prefix));
@@ -118,19 +117,4 @@ async fn begin_copies(run: &mut SourceRun, cluster: &KafkaCluster) -> Result<()>
         run.add_event(&mut transaction, event).await?;
     }
     run.commit_ddl(transaction, run.position + 1).await
-}
-
-/// Each piece has a position, so that none can be committed late, over the new rows.
-async fn delete_shard_in_pieces(run: &mut SourceRun, table: TableId) -> Result<()> {
-    let mut search = run.begin().await?;
-    let mirror = table_in(search.workspace(), table).await?;
-    let mut rows = shards::keys_of_shard(search.workspace(), &mirror, &run.source.name).await?;
-    while let Some(keys) = rows.try_next().await? {
-        let mut deletion = run.begin().await?;
-        shards::delete(deletion.workspace(), &mirror, &keys).await?;
-        run.set_position(&mut deletion, run.position + 1);
-        commit_patiently(deletion).await?;
-        run.position += 1;
-    }
-    Ok(())
 }

@@ -7,7 +7,7 @@ use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
 use silt_log::Ddl;
-use silt_log::ddl::{SourceAlteration, SourceDdl};
+use silt_log::ddl::{SourceAlteration, SourceDdl, SourceEvent};
 use silt_source::{NewSource, OriginName, add_table, add_topics, create_source, reconnect, table_of_topic};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::refuse;
@@ -165,24 +165,31 @@ pub(super) async fn perform(workspace: &mut Workspace, request: SourceRequest, b
                 Some(source) if source.kind() == SourceKind::Postgres && (force || source.epoch != catalog.epoch) => {
                     Some(left_behind(source))
                 }
-                Some(source) => source.tables.iter().find_map(|table| unfinished_copy(&catalog, table)),
+                Some(source) => source.tables.iter().find_map(|table| unfinished_copy(&catalog, source, table)),
             };
+            for source in SourceDdl::named(&catalog, &name, false) {
+                adopt_parts(workspace, &catalog, source).await?;
+            }
             workspace.push_ddl(Ddl::Source(SourceDdl::Drop { name, if_exists, force })).await?;
             Ok(Defined::noting("DROP SOURCE", notice))
         }
     }
 }
 
-fn unfinished_copy(catalog: &Catalog, table: &MirroredTable) -> Option<String> {
-    let name = &catalog.tables[&table.mirror].name;
-    match catalog.sources.hidden_shards(table.mirror) {
-        [] => (table.state == MirrorState::Uncopied)
-            .then(|| format!("its first copy was not in, so {name} has none of its rows")),
-        shards => Some(format!(
-            "{name} has a part of the rows of {}, which it shows once no source feeds it",
-            shards.join(", ")
-        )),
+/// A table that no source feeds can hide nothing, so a source that leaves one stays until that has been removed.
+async fn adopt_parts(workspace: &mut Workspace, catalog: &Catalog, source: &DatabaseSource) -> Result<()> {
+    if catalog.sources.has_unowned_parts(source) {
+        workspace.push_ddl(Ddl::Source(SourceDdl::Note(source.task, SourceEvent::PartsAdopted))).await?;
     }
+    Ok(())
+}
+
+fn unfinished_copy(catalog: &Catalog, source: &DatabaseSource, table: &MirroredTable) -> Option<String> {
+    let name = &catalog.tables[&table.mirror].name;
+    if source.rewrite_of(table.mirror).is_some_and(|it| it.is_in_pieces()) {
+        return Some(format!("it was copying {name}, and lets go of that table once it has cleared up"));
+    }
+    (table.state == MirrorState::Uncopied).then(|| format!("its first copy was not in, so {name} has none of its rows"))
 }
 
 fn left_behind(source: &DatabaseSource) -> String {
@@ -225,7 +232,8 @@ async fn alter(
         }
         SourceAlteration::DropTable(mirror) => {
             let table = source.tables.iter().find(|table| catalog.tables[&table.mirror].name == *mirror);
-            table.and_then(|table| unfinished_copy(catalog, table))
+            adopt_parts(workspace, catalog, source).await?;
+            table.and_then(|table| unfinished_copy(catalog, source, table))
         }
         SourceAlteration::Connect(server) if server.identity != source.server.identity => Some(format!(
             "that is another database, so every table will be copied again. In the old one, {}",
