@@ -11,7 +11,7 @@ use bytes::Bytes;
 use silt_core::catalog::{OriginTable, Table};
 use silt_core::change::Batch;
 use silt_core::{ColumnType, Datum, Error, Result, row};
-use silt_sql::types::TimeZone;
+use silt_sql::types::{TimeZone, input};
 use silt_txn::checks;
 use silt_txn::overlay::RowsByKey;
 use silt_txn::table_write::{TableWrite, keys_of};
@@ -21,6 +21,7 @@ use silt_txn::workspace::Workspace;
 
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::{SourceRun, cannot_follow, table_in};
+use crate::shards;
 use crate::socket::malformed;
 
 /// Encodes rows of text. Their columns are numbered as PostgreSQL sends them.
@@ -30,6 +31,9 @@ pub(crate) struct MirrorRows {
     targets: Vec<usize>,
     /// The value of the mirror's first column, if that is a `shard_column`.
     shard: Option<String>,
+    /// A shard's own type for each column that the table has wider. Its values are read as that, so that they come out as those did
+    /// which were there when the column was widened: a `CHAR` has no padding, and a `REAL` keeps its exact value.
+    narrower: Vec<Option<ColumnType>>,
 }
 
 impl MirrorRows {
@@ -43,7 +47,11 @@ impl MirrorRows {
         };
         let given = Vec::from_iter(shard.iter().map(|_| 0).chain(targets.iter().copied()));
         let rows = RowWriter::new(mirror, &given, &TimeZone::utc(), &run.node.manager.resources().settings);
-        Ok(Self { rows, targets, shard })
+        let narrower = origin.columns.iter().zip(&targets).map(|(own, &target)| {
+            (shard.is_some() && shards::reads_otherwise(own.held_as, mirror.schema.columns[target].ty)).then_some(own.held_as)
+        });
+        let narrower = narrower.collect();
+        Ok(Self { rows, targets, shard, narrower })
     }
 
     pub fn width(&self) -> usize {
@@ -51,11 +59,15 @@ impl MirrorRows {
     }
 
     pub fn set(&mut self, column: usize, text: Option<&[u8]>) -> Result<()> {
+        let narrower = self.narrower[column];
         let column = self.targets[column];
         match text {
             Some([b'[', ..]) if matches!(self.rows.table.schema.columns[column].ty, ColumnType::Array(_)) => {
                 Err(self.rows.at(Some(column), Error::unsupported("an array must begin at 1")))
             }
+            Some(text) if let Some(ty) = narrower => input::text(ty, text, &TimeZone::utc(), &mut Vec::new())
+                .map(|value| self.rows.set(column, value))
+                .map_err(|error| self.rows.at(Some(column), error)),
             Some(text) => self.rows.set_text(column, text),
             None => {
                 self.rows.set(column, Datum::Null);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use futures::{FutureExt, TryStreamExt};
-use silt_core::catalog::{Catalog, MirroredTable, OriginTable, Table};
+use silt_core::catalog::{Catalog, MirrorState, MirroredTable, OriginTable, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnType, ConstraintKind, Error, Result, Schema, Value};
 use silt_log::Alteration;
@@ -17,7 +17,7 @@ use silt_query::RowStream;
 use silt_txn::{Transaction, WriteMode};
 use silt_txn::table_write::KeySelection;
 use silt_txn::table_writer::TableWriter;
-use silt_txn::values::syntax;
+use silt_txn::values::{stored, syntax};
 use silt_txn::workspace::Workspace;
 
 use crate::columns::{addition, schema_of};
@@ -84,6 +84,40 @@ pub(crate) fn additions(mirror: &Table, table: &OriginTable, shard_column: &str)
     Ok(alterations)
 }
 
+/// Whether a text gives another value when it is read as the `shared` type, than when it is read as its `own` and then widened.
+pub(crate) fn reads_otherwise(own: ColumnType, shared: ColumnType) -> bool {
+    use ColumnType::{Char, Double, Real, Text, Varchar};
+    matches!((own.item(), shared.item()), (Char { .. }, Text | Varchar { .. }) | (Real, Double))
+}
+
+/// The places of the tables in which a release before data version 17 has stored such values as the shared type reads them.
+pub(crate) async fn misread_tables(run: &SourceRun) -> Result<Vec<usize>> {
+    let cast = |value: Expr, ty: ColumnType| {
+        let mut cast = stored::expression(&format!("NULL::{ty}"))?;
+        if let Expr::Cast { expr, .. } = &mut cast {
+            **expr = value;
+        }
+        Ok::<_, Error>(cast)
+    };
+    let mut places = Vec::new();
+    for (place, table) in run.source.tables.iter().enumerate().filter(|(_, it)| it.state == MirrorState::Following) {
+        let mut transaction = run.begin().await?;
+        let mirror = table_in(transaction.workspace(), table.mirror).await?;
+        for own in &table.origin.columns {
+            let shared = mirror.schema.column_named(&own.name).filter(|it| reads_otherwise(own.held_as, it.ty));
+            let Some(shared) = shared else { continue };
+            let field = syntax::field("shared", shared);
+            let differs = binary(cast(cast(field.clone(), own.held_as)?, shared.ty)?, BinaryOperator::NotEq, field);
+            let filter = binary(is_of_shard(&mirror, &run.source.name), BinaryOperator::And, differs);
+            if has_any(transaction.workspace(), &mirror, filter).await? {
+                places.push(place);
+                break;
+            }
+        }
+    }
+    Ok(places)
+}
+
 /// Gives the shared table of `known` the columns that the shard has `now`.
 pub(crate) async fn alter(
     run: &SourceRun,
@@ -130,12 +164,24 @@ async fn search(workspace: &mut Workspace, mirror: &Arc<Table>, outputs: Vec<Exp
 /// Whether any row has a value in the column, as those of a shard that has been dropped may.
 pub(crate) async fn has_values(workspace: &mut Workspace, mirror: &Arc<Table>, column: &str) -> Result<bool> {
     let field = syntax::field("shared", &mirror.schema.columns[syntax::column(mirror, column)?]);
-    let rows = search(workspace, mirror, vec![field.clone()], Expr::IsNotNull(field.into())).await;
+    has_any(workspace, mirror, Expr::IsNotNull(field.into())).await
+}
+
+async fn has_any(workspace: &mut Workspace, mirror: &Arc<Table>, filter: Expr) -> Result<bool> {
+    let rows = search(workspace, mirror, vec![syntax::field("shared", &mirror.schema.columns[0])], filter).await;
     // Another shard may have dropped it just now.
     rows.map_err(Error::retry)?.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await
 }
 
-/// The shard column is the first of `columns`.
+fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: left.into(), op, right: right.into() }
+}
+
+fn is_of_shard(mirror: &Table, shard: &str) -> Expr {
+    let name = Expr::value(ast::Value::SingleQuotedString(shard.to_owned()));
+    binary(syntax::field("shared", &mirror.schema.columns[0]), BinaryOperator::Eq, name)
+}
+
 async fn search_shard(
     workspace: &mut Workspace,
     mirror: &Arc<Table>,
@@ -143,9 +189,7 @@ async fn search_shard(
     shard: &str,
 ) -> Result<RowStream> {
     let fields = Vec::from_iter(columns.into_iter().map(|column| syntax::field("shared", column)));
-    let name = Expr::value(ast::Value::SingleQuotedString(shard.to_owned()));
-    let filter = Expr::BinaryOp { left: fields[0].clone().into(), op: BinaryOperator::Eq, right: name.into() };
-    search(workspace, mirror, fields, filter).boxed().await
+    search(workspace, mirror, fields, is_of_shard(mirror, shard)).boxed().await
 }
 
 pub(crate) async fn keys_of_shard(workspace: &mut Workspace, mirror: &Arc<Table>, shard: &str) -> Result<RowStream> {

@@ -19,7 +19,7 @@ use crate::postgres::connection::OriginConnection;
 use crate::postgres::inspect::{ServerIdentity, identify};
 use crate::postgres::slot;
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow, is_lasting};
-use crate::{kafka, mysql, rewrite};
+use crate::{kafka, mysql, rewrite, shards};
 
 /// Lets this query node run sources. It must keep polling what this returns.
 pub fn serve(
@@ -96,6 +96,12 @@ async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
 }
 
 async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
+    if run.source.options.shard_column.is_some() && run.source.kind() != SourceKind::Kafka {
+        let places = shards::misread_tables(run).boxed().await?;
+        if !places.is_empty() {
+            run.start_over(SourceEvent::Stale(places), "an earlier release misread a CHAR or a REAL").await?;
+        }
+    }
     loop {
         rewrite::settle(run).await?;
         rewrite::wait_for_namesakes(run).await?;
