@@ -151,7 +151,8 @@ impl<'a> ChangeApplier<'a> {
         if self.run.source.options.shard_column.is_some() {
             let bytes = rewrite::truncate(self.run, &mut transaction, &mirror).boxed().await;
             // If no commit can hold the deletes, this is a table to copy.
-            *self.open_bytes.entry(place).or_default() += *bytes.as_ref().unwrap_or(&shards::room_bytes(self.run)) as usize;
+            *self.open_bytes.entry(place).or_default() +=
+                *bytes.as_ref().unwrap_or(&shards::room_bytes(self.run)) as usize;
             bytes?;
         } else {
             workspace.push_ddl(Ddl::Truncate { name: mirror.name.clone() }).await?;

@@ -48,7 +48,8 @@ impl MirrorRows {
         let given = Vec::from_iter(shard.iter().map(|_| 0).chain(targets.iter().copied()));
         let rows = RowWriter::new(mirror, &given, &TimeZone::utc(), &run.node.manager.resources().settings);
         let narrower = origin.columns.iter().zip(&targets).map(|(own, &target)| {
-            (shard.is_some() && shards::reads_otherwise(own.held_as, mirror.schema.columns[target].ty)).then_some(own.held_as)
+            (shard.is_some() && shards::reads_otherwise(own.held_as, mirror.schema.columns[target].ty))
+                .then_some(own.held_as)
         });
         let narrower = narrower.collect();
         Ok(Self { rows, targets, shard, narrower })

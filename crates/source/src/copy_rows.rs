@@ -93,7 +93,13 @@ impl<R: RangeReader> RowCopy<R> {
             targets.push(CopyTargetTable { origin: found.table, table, is_in_pieces: in_pieces.contains(&place) });
         }
         let transaction = Mutex::new(transaction);
-        let shared = Arc::new(CopyReaders { run: run.clone(), targets, ranges: self.ranges.into(), transaction, transaction_bytes: AtomicU64::new(0) });
+        let shared = Arc::new(CopyReaders {
+            run: run.clone(),
+            targets,
+            ranges: self.ranges.into(),
+            transaction,
+            transaction_bytes: AtomicU64::new(0),
+        });
         let mut readers =
             JoinSet::from_iter(self.connections.into_iter().map(|origin| shared.clone().read_all(origin).boxed()));
         while let Some(outcome) = readers.join_next().await {

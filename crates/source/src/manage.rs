@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_core::catalog::{DatabaseSource, SourceKind, SourceOptions, SourceServer};
+use silt_core::catalog::{DatabaseSource, ShardRewrite, SourceKind, SourceOptions, SourceServer};
 use silt_core::error::SqlState;
 use silt_core::{Error, RelationName, Result};
 use silt_host::sealing::SealingKeys;
@@ -36,6 +36,9 @@ pub struct NewSource {
 pub async fn create_source(workspace: &mut Workspace, new: NewSource) -> Result<Option<String>> {
     let NewSource { name, url, kind, tables, topics, options } = new;
     SourceDdl::check_free(&*workspace.fresh_catalog().await?, &name)?;
+    if name.starts_with(ShardRewrite::ALIAS_PREFIX) {
+        return Err(Error::invalid(SqlState::INVALID_PARAMETER, "that name is reserved for the copies of shards"));
+    }
     let address = OriginAddress::parse(&url, kind)?;
     if address.kind() != kind {
         return Err(Error::invalid(SqlState::INVALID_PARAMETER, "the source's URL is for another kind of server"));

@@ -41,7 +41,15 @@ pub(crate) struct SourceNode {
 impl SourceNode {
     pub fn new(manager: TransactionManager, keys: Arc<SealingKeys>, alter_table: AlterTable) -> Self {
         let copy_readers = Semaphore::new(MAX_COPY_READERS);
-        Self { manager, keys, alter_table, copy_readers, rewriters: Semaphore::new(MAX_REWRITERS), checkpointed: Mutex::default(), sources: AtomicUsize::new(0) }
+        Self {
+            manager,
+            keys,
+            alter_table,
+            copy_readers,
+            rewriters: Semaphore::new(MAX_REWRITERS),
+            checkpointed: Mutex::default(),
+            sources: AtomicUsize::new(0),
+        }
     }
 
     pub fn log(&self) -> &LogClient {

@@ -14,11 +14,11 @@ use silt_core::{Column, ColumnDefault, ColumnType, ConstraintKind, Error, Result
 use silt_log::Alteration;
 use silt_log::ddl::Premise;
 use silt_query::RowStream;
-use silt_txn::{Transaction, WriteMode};
 use silt_txn::table_write::KeySelection;
 use silt_txn::table_writer::TableWriter;
 use silt_txn::values::{stored, syntax};
 use silt_txn::workspace::Workspace;
+use silt_txn::{Transaction, WriteMode};
 
 use crate::columns::{addition, schema_of};
 use crate::postgres::describe::quoted_name;
@@ -136,7 +136,8 @@ pub(crate) async fn alter(
     // Another shard may have added or widened the same column just now.
     let version_in = |catalog: &Catalog| catalog.tables.get(&mirror.id).map(|table| table.schema.version);
     let has_lost_race = version_in(&run.node.log().latest().catalog) > version_in(&catalog);
-    altered.map_err(|it| if has_lost_race || it.sql_state() == SqlState::DUPLICATE_COLUMN { Error::retry(it) } else { it })
+    altered
+        .map_err(|it| if has_lost_race || it.sql_state() == SqlState::DUPLICATE_COLUMN { Error::retry(it) } else { it })
 }
 
 /// The columns of a shared table that no shard has any more, and no copy that is under way.

@@ -22,8 +22,8 @@ mod relation;
 mod roster;
 mod rules;
 mod search_path;
-mod shared_sequences;
 mod shard;
+mod shared_sequences;
 mod source;
 mod tablet;
 

@@ -37,9 +37,11 @@ pub enum RewriteStage {
 }
 
 impl ShardRewrite {
-    /// No client can give a name or a text that begins so.
+    /// No shard's name may begin so.
+    pub const ALIAS_PREFIX: &str = "\u{1}copy\u{1}";
+
     pub fn alias(&self) -> String {
-        format!("\0{}", self.shard)
+        format!("{}{}", Self::ALIAS_PREFIX, self.shard)
     }
 
     /// The value of the shard column in the rows that queries must leave out.

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{RoleId, denied};
 use silt_core::catalog::{
     COPIES_SCHEMA, Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, MirrorState, MirroredTable,
-    OriginTable, RewriteStage, ShardRewrite, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
+    OriginTable, RewriteStage, ShardRewrite, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer,
+    SourceSlot, SourceState,
 };
 use silt_core::error::SqlState;
 use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, TableId, UnixMillis};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silt_core::catalog::{MirrorState, OriginTable};
 use silt_core::Result;
+use silt_core::catalog::{MirrorState, OriginTable};
 use silt_log::ddl::SourceEvent;
 
 use super::cluster::{EARLIEST, KafkaCluster, LATEST};
