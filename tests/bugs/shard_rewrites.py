@@ -226,6 +226,6 @@ def a_value_is_the_same_before_and_after_another_shard_widens_its_column():
             assert shards.create(name) == "CREATE SOURCE"
             until(lambda name=name: state(client, name)[0] == "following")
         shards.owners["a"].execute("UPDATE t SET id = 'z' WHERE id = 'y'")
-        until(lambda: outcome(client, "SELECT FROM t WHERE id LIKE 'z%'"))
+        until(lambda: outcome(client, "SELECT id FROM t WHERE id LIKE 'z%'"))
         found = rows(client, "(SELECT count(*), max(id) FROM t WHERE db = 'a' GROUP BY r, rs::text, cs::text) v")
         assert found == [[b"2", b"z"]], f"the shard has {rows(client, 't')}"

@@ -125,32 +125,33 @@ impl<R: RangeReader> CopyReaders<R> {
         // A reader that waits there for a lock must not keep out the one that holds it.
         let _turn = self.run.node.copy_readers.acquire().await.map_err(Error::internal)?;
         origin.ask(&sql).await?;
-        let mut rows = MirrorRows::new(&self.run, &target.table, &target.origin)?;
-        let mut version = target.table.schema.version;
+        let mut table = target.table.clone();
+        let mut rows = MirrorRows::new(&self.run, &table, &target.origin)?;
         let mut last = None;
         loop {
-            let (is_done, ()) = tokio::try_join!(fill(origin, &target.origin, &mut rows), self.write(target, last))?;
-            last = Some(rows.take_batch());
-            if is_done {
-                return self.write(target, last).await;
-            }
             // Once another shard has altered the table, each piece would be refused, converted and sent again.
             if target.is_in_pieces
-                && let Some(latest) = self.run.node.log().latest().catalog.tables.get(&target.table.id)
-                && latest.schema.version > version
+                && let Some(latest) = self.run.node.log().latest().catalog.tables.get(&table.id)
+                && latest.schema.version > table.schema.version
             {
-                version = latest.schema.version;
-                rows = MirrorRows::new(&self.run, latest, &target.origin)?;
+                table = latest.clone();
+                rows = MirrorRows::new(&self.run, &table, &target.origin)?;
+            }
+            let (is_done, ()) = tokio::try_join!(fill(origin, &target.origin, &mut rows), self.write(target, last))?;
+            last = Some((table.clone(), rows.take_batch()));
+            if is_done {
+                return self.write(target, last).await;
             }
         }
     }
 
-    async fn write(&self, target: &CopyTargetTable, batch: Option<Batch>) -> Result<()> {
-        let Some(batch) = batch.filter(|batch| !batch.is_empty()) else { return Ok(()) };
+    /// A batch comes with the table as it was when the rows were encoded.
+    async fn write(&self, target: &CopyTargetTable, batch: Option<(Arc<Table>, Batch)>) -> Result<()> {
+        let Some((table, batch)) = batch.filter(|(_, batch)| !batch.is_empty()) else { return Ok(()) };
         let rows = batch.len() as u64;
         if target.is_in_pieces {
             let mut own = self.run.begin().await?;
-            add_batch(&mut own, &target.table, batch).await?;
+            add_batch(&mut own, &table, batch).await?;
             commit_patiently(own).await?;
         } else {
             // The server's size is a guess, or that of compressed values.
@@ -158,7 +159,7 @@ impl<R: RangeReader> CopyReaders<R> {
             if self.transaction_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > 2 * shards::room_bytes(&self.run) {
                 return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the shard is too large for one commit"));
             }
-            add_batch(&mut *self.transaction.lock().await, &target.table, batch).await?;
+            add_batch(&mut *self.transaction.lock().await, &table, batch).await?;
         }
         self.run.progress(|progress| progress.rows_copied += rows);
         metrics::counter!("silt_source_rows_copied_total").increment(rows);
