@@ -19,7 +19,7 @@ TOTALS = "CREATE MATERIALIZED VIEW totals AS SELECT db, count(*) AS c, sum(n) AS
 def totals(name):
     """In one snapshot: by a scan, through a materialized view, and by key."""
     return f"""SELECT count(*), sum(n), (SELECT s FROM totals WHERE db = '{name}'),
-        (SELECT n FROM public.t WHERE t.db = '{name}' AND id = 1 GROUP BY db, id), (SELECT count(*) FROM t WHERE length(db) <> 1)
+        (SELECT n FROM public.t WHERE t.db = '{name}' AND id = '1' GROUP BY db, id), (SELECT count(*) FROM t WHERE length(db) <> 1)
         FROM t WHERE db = '{name}'"""
 
 
