@@ -1,12 +1,13 @@
 //! Some nodes come to have a copy of the bucket. No row may go there alone, and the original must remain the cluster's store.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use itertools::Itertools;
 use silt_log::Maintenance;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Bucket, Cluster, ClusterSettings, Table, simulate};
+use crate::harness::{Bucket, Cluster, ClusterSettings, Countdown, Table, simulate};
 use crate::scheduling::upserts;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -75,6 +76,39 @@ fn no_row_is_lost_whichever_endpoints_come_to_lead_to_a_fresh_copy() {
 #[test]
 fn no_row_is_lost_whichever_nodes_restart_on_a_fresh_copy() {
     check_every_division(true);
+}
+
+/// Every endpoint moves to an old copy after this many requests of a busy cluster. Returns how many marks were made until then.
+async fn move_to_an_old_copy_after(requests: usize) -> u64 {
+    let (mut cluster, mut table) = cluster_that_has_folded().await;
+    let copy = cluster.machines.bucket.copy();
+    for key in 0..3 {
+        table.write(&cluster, &upserts(key..key + 1)).await;
+        cluster.fold_everything().await;
+        sleep(3 * SECOND).await;
+    }
+    let (first, countdown) = (cluster.snapshot().await.catalog.line.number, Countdown::new(requests.into()));
+    for name in NODES {
+        cluster.machines.machine(name).endpoint.lead_to_after(&copy, &countdown);
+    }
+    while countdown.load(Ordering::Relaxed) > 0 {
+        table.write(&cluster, &upserts(5..20)).await;
+        futures::join!(timeout(SECOND, cluster.client.log.fold_everything()), sleep(SECOND)).0.ok();
+    }
+    let moved = cluster.snapshot().await.catalog;
+    table.write(&cluster, &upserts(10..25)).await;
+    sleep(6 * SECOND).await;
+    let last = cluster.client.log.latest().catalog.line.number;
+    assert!(last <= moved.line.number + 1, "the copy passes for the store, if it is met after {requests} requests");
+    assert_original_is_whole(cluster, table).await;
+    moved.line.number - first
+}
+
+#[test]
+fn an_old_copy_never_passes_for_the_store_whenever_the_endpoints_move() {
+    // Between these marks come a fold, a checkpoint, renewals, and the deletion of old records.
+    let has_made_marks = |&requests: &usize| simulate(move_to_an_old_copy_after(requests)) >= 3;
+    assert!((0..2000).find(has_made_marks).is_some_and(|requests| requests > 20));
 }
 
 #[test]

@@ -105,7 +105,7 @@ async fn acquire(fence: &Fence, mark_at_start: u64) -> FenceResult<Lsn> {
             fence.store.until_writable().await?;
             return Ok(snapshot.lsn);
         }
-        Line::cover(fence, snapshot.lsn.next()).await?;
+        fence.cover(snapshot.lsn.next()).await?;
     }
 }
 
@@ -122,17 +122,19 @@ async fn check_unmarked(fence: &Fence) -> FenceResult<()> {
 /// It also sees that a mark names each new checkpoint, and then tells the log. `noted` is the last that it has told of.
 async fn renew(fence: &Fence, at_least: Lsn, tidied: &mut Tidied, noted: &mut Option<Lsn>) -> FenceResult<()> {
     let before = fence.log.latest();
-    let (mut line, mut head) = Line::cover(fence, fence.log.reports().await?.last_change.max(at_least)).await?;
+    let (mut line, mut head, mut turn) =
+        Line::cover(fence, fence.log.reports().await?.last_change.max(at_least)).await?;
     let named = |line: &Line| line.checkpoint().map(|checkpoint| checkpoint.lsn);
     if named(&line) < before.catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn) && head.lsn < before.lsn {
-        (line, head) = Line::cover(fence, before.lsn).await?;
+        drop(turn);
+        (line, head, turn) = Line::cover(fence, before.lsn).await?;
     }
     // A deposed leader would look like a rival to its successor.
     if fence.log.leader().as_ref() != Some(&fence.name) {
         return Ok(());
     }
     let named = named(&line);
-    line.renew(fence, head, tidied).await?;
+    line.renew(fence, head, turn, tidied).await?;
     if let Some(checkpoint) = named.filter(|_| named > *noted) {
         fence.log.propose(Maintenance::NoteMarked(checkpoint)).await?;
         *noted = named;

@@ -29,6 +29,7 @@ mod takeover;
 mod turns;
 mod witness;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::NodeName;
@@ -68,4 +69,5 @@ pub struct FenceSettings {
 pub struct FenceMemory {
     objectors: witness::Objectors,
     listings: listing::Listings,
+    line_turns: Arc<tokio::sync::Mutex<()>>,
 }

@@ -22,6 +22,9 @@
 //!
 //! A store that lacks the last two marks is an old copy. But marks go on while some [witness] cannot look, and the leader may
 //! then be putting them in a copy. So those are not held against any store, until all have vouched for them, or a checkpoint has.
+//!
+//! A put may reach another store than the look before it did. So a mark counts only [beside the record before it](Listing::proven_place),
+//! and a node takes a [`LineTurn`] for each look and its put, so that no two records can stray together.
 
 use std::time::Duration;
 
@@ -31,6 +34,7 @@ use silt_core::envelope::Format;
 use silt_core::{Epoch, Error, Lsn, ObjectName, Result};
 use silt_log::{LogClient, Maintenance};
 use silt_store::Store;
+use tokio::sync::MutexGuard;
 
 use crate::Fence;
 use crate::error::{Doubt, FenceError, FenceResult};
@@ -42,7 +46,7 @@ pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"S
 /// After this many, even an idle log makes a new mark. The log knows only of marks, so this bounds how far before the head a
 /// node that has just started must begin its [listing](crate::listing).
 const MAX_RENEWALS: u64 = 512;
-/// Covering an LSN takes at most three rounds, unless another task is doing the same.
+/// Covering an LSN takes at most four rounds, unless another node is doing the same.
 const MAX_ROUNDS: usize = 6;
 /// A listing may be cut short, so this many in a row must show that the store is behind the log.
 const LISTINGS_BELIEVED: usize = 4;
@@ -80,6 +84,9 @@ impl MarkInBucket {
         LineMark { number: self.number, lsn: self.lsn, token: self.token }
     }
 }
+
+/// The right to put records, which one task of a node has at a time.
+pub(crate) type LineTurn<'a> = MutexGuard<'a, ()>;
 
 /// The bucket's line, as one listing showed it.
 pub(crate) struct Line {
@@ -191,20 +198,31 @@ impl Line {
         self.listing.records.last().copied().unwrap_or_default()
     }
 
-    /// Returns once the head is a mark of this log, made at `lsn` or later. It also returns that mark.
-    pub async fn cover(fence: &Fence, lsn: Lsn) -> FenceResult<(Self, LineMark)> {
-        let Fence { log, host, store, settings, .. } = fence;
+    /// The number of the last mark that this store is known to have kept up with.
+    pub fn proven_mark(&self) -> u64 {
+        self.listing.proven_place().unwrap_or_default().0
+    }
+
+    /// Returns once the head is a mark of this log, made at `lsn` or later. It also returns that mark, and the turn to renew it in.
+    pub async fn cover(fence: &Fence, lsn: Lsn) -> FenceResult<(Self, LineMark, LineTurn<'_>)> {
+        let Fence { log, host, store, settings, memory, .. } = fence;
         // A mark tells the other log nodes that their cluster holds the lease, so it must not be made any sooner.
         store.until_writable().await?;
+        let turn = memory.line_turns.lock().await;
         for _ in 0..MAX_ROUNDS {
             let (line, mut ours) = Self::compare(fence).await?;
             // To put the mark in an old copy would make it pass for the store.
-            if !is_established(line.listing.records.len()) || line.place().0 + 1 < ours.number {
+            if !is_established(line.listing.records.len()) || line.proven_mark() + 1 < ours.number {
                 Self::check_present(fence).await?;
             }
             if line.place().0 == ours.number {
+                // Marks that had no witness have gone elsewhere. Once this one has a witness, it alone must speak for the store.
+                if line.proven_mark() < ours.number {
+                    line.put_again(fence, ours).await?;
+                    continue;
+                }
                 if ours.number > 0 && ours.lsn >= lsn && line.place().1 < MAX_RENEWALS {
-                    return Ok((line, ours));
+                    return Ok((line, ours, turn));
                 }
                 let head = ObjectName::in_line(line.epoch, line.place());
                 // The lease is not renewed meanwhile, and a copy of the cluster takes over after four intervals.
@@ -228,26 +246,35 @@ impl Line {
         Err(Error::retry("the bucket does not list the log's last mark").into())
     }
 
-    /// Puts the head again, and deletes the records before it. That leaves one more record than is needed, so that a lost one is
-    /// harmless.
-    pub async fn renew(self, fence: &Fence, head: LineMark, tidied: &mut Tidied) -> Result<()> {
-        let (Fence { store, memory, .. }, epoch, place) = (fence, self.epoch, self.place());
-        let checkpoint = match self.head {
-            Some(head) => head.checkpoint,
+    async fn put_again(&self, fence: &Fence, head: LineMark) -> Result<LinePlace> {
+        let checkpoint = match &self.head {
+            Some(head) => head.checkpoint.clone(),
             None => fence.log.snapshot().await?.catalog.checkpoint.clone(),
         };
-        let renewal = (head.number, place.1 + 1);
-        MarkInBucket::put(store, ObjectName::in_line(epoch, renewal), head, checkpoint).await?;
+        let renewal = (head.number, self.place().1 + 1);
+        MarkInBucket::put(&fence.store, ObjectName::in_line(self.epoch, renewal), head, checkpoint).await?;
+        Ok(renewal)
+    }
+
+    /// Puts the head again, and deletes the records before it. That leaves one more record than is needed, so that a lost one is
+    /// harmless.
+    pub async fn renew(self, fence: &Fence, head: LineMark, turn: LineTurn<'_>, tidied: &mut Tidied) -> Result<()> {
+        let (Fence { store, memory, .. }, epoch, place) = (fence, self.epoch, self.place());
+        let renewal = self.put_again(fence, head).await?;
+        drop(turn);
+        // A record that is left behind does no harm, so a listing that fails is not tried again. One that lacks the head is of
+        // another store, whose old records are all that shows it to be old.
+        let listed_from =
+            async |start| memory.listings.records_from(epoch, start).await.ok().filter(|it| it.contains(&place));
         let mut records = self.listing.records;
-        // A record that is left behind does no harm, so a listing that fails is not tried again.
         if tidied.up_to < self.listing.start
-            && let Ok(more) = memory.listings.records_from(epoch, tidied.up_to).await
+            && let Some(more) = listed_from(tidied.up_to).await
         {
             records = more;
         }
         // A store without the last renewal is not the one that was tidied: the endpoint has led to a copy.
         if tidied.renewal.is_some_and(|last| !records.contains(&last))
-            && let Ok(all) = memory.listings.records_from(epoch, (0, 0)).await
+            && let Some(all) = listed_from((0, 0)).await
         {
             records = all;
         }
@@ -290,5 +317,5 @@ async fn best_listing(listings: &Listings, catalog: &Catalog) -> Result<Listing>
 /// The catalog must be from before the listing.
 pub(crate) fn age(listing: &Listing, catalog: &Catalog) -> Sightings<'static> {
     let (last_mark, unwitnessed_marks) = (catalog.line.number, catalog.unwitnessed_marks);
-    Sightings::Age { head: listing.head(), last_mark, unwitnessed_marks }
+    Sightings::Age { head: listing.proven_place().map(|(number, _)| number), last_mark, unwitnessed_marks }
 }

@@ -9,8 +9,8 @@
 //! the start  mark 5       mark 6     mark 7  the last records that this node saw
 //! ```
 //!
-//! **The start changes no answer.** All that is asked of a listing is its last record, and whether it has two. So one that has two
-//! says what a whole listing would, and one that has fewer is made again from further back.
+//! **The start changes no answer.** All that is asked of a listing is its last record, and its last two that are [linked](is_linked).
+//! So one that has such a pair says what a whole listing would, and any other is made again from further back.
 
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ use silt_store::Store;
 /// The number of a mark, and of one of its renewals.
 pub(crate) type LinePlace = (u64, u64);
 
-/// Some last records of the line: at least two, unless it has fewer.
+/// Some last records of the line: at least two that are linked, or else all.
 #[derive(Clone)]
 pub(crate) struct Listing {
     /// No record from this place on was left out.
@@ -36,6 +36,23 @@ impl Listing {
     pub fn head(&self) -> Option<u64> {
         self.records.last().map(|&(number, _)| number)
     }
+
+    /// The last record that shows how far this store has kept up.
+    ///
+    /// An endpoint can move between a look at the line and the put that follows, so any one record may have strayed into an old copy.
+    /// The next cannot follow it there, because the leader looks again first. So a record counts only beside its predecessor.
+    pub fn proven_place(&self) -> Option<LinePlace> {
+        self.last_link().map(|(_, later)| later).or(self.records.first().copied())
+    }
+
+    fn last_link(&self) -> Option<(LinePlace, LinePlace)> {
+        self.records.windows(2).map(|pair| (pair[0], pair[1])).rfind(|&(earlier, later)| is_linked(earlier, later))
+    }
+}
+
+/// Whether `later` is one of the two records that a leader may put on finding `earlier` at the head.
+fn is_linked((number, renewal): LinePlace, later: LinePlace) -> bool {
+    later == (number, renewal + 1) || later == (number + 1, 0)
 }
 
 /// One node's listings, of which only one is under way at a time. Clones share them.
@@ -46,7 +63,7 @@ struct Shared {
     store: Store,
     /// The listing that has yet to begin.
     next: Mutex<Option<WeakFlight<Listing>>>,
-    /// The last record but one that a listing has shown. Whoever holds the lock is listing.
+    /// The earlier record of the last link that a listing has shown. Whoever holds the lock is listing.
     known: tokio::sync::Mutex<Option<LinePlace>>,
 }
 
@@ -79,8 +96,8 @@ impl Listings {
         let mut listing = Listing { start: starts[0], records: Vec::new() };
         for start in starts {
             listing = Listing { start, records: self.records_from(epoch, start).await? };
-            if let [.., last_but_one, _] = listing.records[..] {
-                *known = Some(last_but_one);
+            if let Some((earlier, _)) = listing.last_link() {
+                *known = Some(earlier);
                 break;
             }
         }
@@ -133,13 +150,25 @@ mod tests {
                 let (listings, mut catalog) = (Listings::new(store.clone()), Catalog::new(Epoch(1)));
                 (catalog.line.number, catalog.unwitnessed_marks) = (last_mark, unwitnessed_marks);
                 *listings.0.known.lock().await = known;
-                let listed = listings.fresh(&catalog).await.unwrap().records;
+                let listing = listings.fresh(&catalog).await.unwrap();
+                assert_eq!(listing.proven_place(), Listing { start: (0, 0), records: records.clone() }.proven_place());
+                let listed = listing.records;
                 assert!(
                     records.ends_with(&listed) && listed.len() >= records.len().min(2),
                     "{listed:?} of {records:?}"
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_record_counts_only_beside_its_predecessor() {
+        let proven = |records: &[LinePlace]| Listing { start: (0, 0), records: records.to_vec() }.proven_place();
+        assert_eq!(proven(&[]), None);
+        assert_eq!(proven(&[(2, 0), (7, 3), (8, 0)]), Some((8, 0)));
+        assert_eq!(proven(&[(5, 0), (5, 1), (9, 0)]), Some((5, 1)));
+        assert_eq!(proven(&[(5, 0), (5, 1), (9, 2), (9, 40), (10, 3)]), Some((5, 1)));
+        assert_eq!(proven(&[(5, 1), (9, 0)]), Some((5, 1)));
     }
 
     #[tokio::test(start_paused = true)]

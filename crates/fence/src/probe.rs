@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Role};
 use silt_core::object::Publisher;
@@ -75,7 +76,7 @@ impl Newcomer<'_> {
         }
         store.delete(&[name]).await.ok();
         if verdict? == Grounds::IfWhole
-            && let Err(lack) = check_whole(store, catalog).await
+            && let Err(lack) = check_whole(store, catalog, line.former_address(store).is_some()).await
         {
             let doubt = match line.former_address(store) {
                 Some(address) => Doubt::IncompleteCopy { address: address.into(), lack },
@@ -147,9 +148,11 @@ impl Fence {
     }
 }
 
-async fn check_whole(store: &Store, catalog: &Catalog) -> Result<()> {
+/// A store that `has_moved` must have the past too, since its operator is about to discard the original.
+async fn check_whole(store: &Store, catalog: &Catalog, has_moved: bool) -> Result<()> {
     let mut needed = BTreeSet::from_iter(catalog.file_objects().cloned());
-    if let Some(checkpoint) = &catalog.checkpoint {
+    let kept = catalog.history.manifests().filter(|_| has_moved);
+    for checkpoint in catalog.checkpoint.iter().chain(kept).unique_by(|it| &it.manifest).collect_vec() {
         // The output of its open jobs does not count, since they may have been aborted and collected.
         let manifest = Manifest::read(store, checkpoint).await?;
         needed.extend(manifest.state.catalog.file_objects().chain(manifest.packs()).cloned());

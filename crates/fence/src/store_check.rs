@@ -63,7 +63,11 @@ impl StoreCheck {
     pub fn new(host: &Host, me: &Member, store: Store) -> Self {
         let (permit, log, first_head, has_passed, is_vouched_for, turns) = Default::default();
         let (host, name, role) = (host.clone(), me.name.clone(), me.role);
-        let memory = FenceMemory { objectors: <_>::default(), listings: Listings::new(store.clone()) };
+        let memory = FenceMemory {
+            objectors: <_>::default(),
+            listings: Listings::new(store.clone()),
+            line_turns: <_>::default(),
+        };
         Self { host, name, role, memory, store, permit, log, first_head, has_passed, is_vouched_for, turns }
     }
 
@@ -221,7 +225,7 @@ impl StoreCheck {
         let finding = async { Ok(self.find_line(&catalog).await?) };
         let (line, missing) = futures::try_join!(finding, self.store.first_missing(&names))?;
         let has_had_a_leader = self.has_had_a_leader(&line);
-        Ok(Sighting { is_found: missing.is_none(), is_writer, has_had_a_leader, last_mark: line.place().0 })
+        Ok(Sighting { is_found: missing.is_none(), is_writer, has_had_a_leader, last_mark: line.proven_mark() })
     }
 }
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -57,11 +57,18 @@ type Objects = Arc<ThrottledStore<Arc<InMemory>>>;
 
 /// Where a machine's requests go. That is the cluster's own bucket, unless it has been led to another.
 #[derive(Clone, Debug, Default)]
-pub struct Endpoint(Arc<Mutex<Option<Objects>>>);
+pub struct Endpoint(Arc<Mutex<Option<(Objects, Countdown)>>>);
+
+/// How many more requests reach the cluster's own bucket. Endpoints that share one move at the same instant.
+pub type Countdown = Arc<AtomicUsize>;
 
 impl Endpoint {
     pub fn lead_to(&self, bucket: &Bucket) {
-        *self.0.lock() = Some(bucket.objects.clone());
+        self.lead_to_after(bucket, &Countdown::default());
+    }
+
+    pub fn lead_to_after(&self, bucket: &Bucket, countdown: &Countdown) {
+        *self.0.lock() = Some((bucket.objects.clone(), countdown.clone()));
     }
 }
 
@@ -139,7 +146,11 @@ impl Bucket {
     }
 
     fn reached(&self) -> Objects {
-        self.endpoint.0.lock().as_ref().unwrap_or(&self.objects).clone()
+        let Some((other, countdown)) = &*self.endpoint.0.lock() else { return self.objects.clone() };
+        match countdown.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1)) {
+            Ok(_) => self.objects.clone(),
+            Err(_) => other.clone(),
+        }
     }
 
     /// The bucket as it is seen from a machine whose reads take this much longer.

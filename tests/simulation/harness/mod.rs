@@ -11,7 +11,7 @@ mod table;
 
 use std::time::Duration;
 
-pub use self::bucket::{Bucket, FaultModel};
+pub use self::bucket::{Bucket, Countdown, FaultModel};
 pub use self::cluster::{Cluster, Pins};
 pub use self::generators::{random_alteration, random_write};
 pub use self::machines::Machines;
