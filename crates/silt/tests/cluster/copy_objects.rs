@@ -218,6 +218,8 @@ async fn a_load_outlives_a_worker_and_leaves_nothing_if_it_fails() {
     cluster.resume("query-3").await;
     assert_eq!(code(load.await.unwrap().unwrap_err()), "55000");
     assert!(all_of(&watcher, "t").await.is_empty());
+    // Until the failed load has been aborted, `start_held` would take its progress for that of the next.
+    await_tidy(&bucket, &watcher).await;
 
     put_input(&bucket, "parquet").await;
     let (load, _) = start_held().await;
