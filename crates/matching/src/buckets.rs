@@ -183,9 +183,16 @@ impl Bucketing {
             _ => return None,
         };
         let inner = Self::of(time, schema).filter(|inner| inner.is_start && inner.grid.divides(grid))?;
-        // `date_bin` goes by UTC, so it may divide a local bucket.
-        let mixes_zones = inner.is_local && !follows_zone && is_zoned(&time.get_type(schema).ok()?);
-        (!mixes_zones).then_some(Self { grid, is_start, is_local: inner.is_local || follows_zone, ..inner })
+        // One grid divides another only if both go by one clock, and `date_bin` of an instant goes by UTC.
+        let is_rounded_instant = is_zoned(&time.get_type(schema).ok()?) && time.try_as_col().is_none();
+        match (is_rounded_instant, inner.is_local, follows_zone) {
+            (false, ..) | (true, true, true) | (true, false, false) => {
+                Some(Self { grid, is_start, is_local: inner.is_local || follows_zone, ..inner })
+            }
+            // Whatever is made of a bin in local time, it has one value in each bin.
+            (true, false, true) => Some(Self { is_start: false, ..inner }),
+            (true, true, false) => None,
+        }
     }
 }
 

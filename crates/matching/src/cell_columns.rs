@@ -92,7 +92,7 @@ impl CellReader<'_> {
 pub(crate) fn means_the_same(expr: &Expr, schema: &DFSchema, zone: &TimeZone) -> bool {
     let differs = |part: &Expr| {
         let ty = part.get_type(schema)?;
-        let is_parsed = ty.is_string() && part.as_literal().is_none();
+        let is_parsed = (ty.is_string() || ty.is_nested()) && part.as_literal().is_none();
         Ok((!zone.is_utc() && (is_zoned(&ty) || ty.is_nested()))
             || (zone.date_order != DateOrder::default() && is_parsed))
     };

@@ -68,7 +68,7 @@ pub enum Piece {
 }
 
 pub struct RollupSlice {
-    pub(crate) rollup: NamedRollup,
+    pub rollup: NamedRollup,
     pub(crate) branch: usize,
     pub(crate) fit: Arc<Fit>,
     request: SliceRequest,

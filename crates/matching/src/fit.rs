@@ -81,7 +81,10 @@ impl Fit {
         let (mut guards, mut threshold) = (Vec::new(), None);
         for kept in kept.into_iter().flatten() {
             let ways = ways_to_imply(kept, &split.rows.conditions, &mut asked, &reader, properties);
-            if let (None, Some(own)) = (&threshold, Threshold::of(kept, &definition.shape().keys, split, branch)) {
+            if threshold.is_none()
+                && reader.means_the_same(kept)
+                && let Some(own) = Threshold::of(kept, &definition.shape().keys, split, branch)
+            {
                 threshold = Some((own, ways));
                 continue;
             } else if ways.is_empty() {

@@ -67,7 +67,7 @@ impl SplitAggregate {
         for (call, written) in calls.iter().zip(&aggregate.aggr_expr) {
             let (call, written) = call_in(call).zip(call_in(written)).ok_or("an aggregate is not a plain call")?;
             let ty = written.params.args.first().and_then(|it| it.get_type(aggregate.input.schema()).ok());
-            results.push(needed.result(call, &ty.unwrap_or(DataType::Null))?);
+            results.push(needed.result(call, &ty.unwrap_or(DataType::Null), old_keys)?);
         }
         // It comes last, so as to show whether anything else needs the same subtotal.
         let others = needed.columns.len();
@@ -75,7 +75,12 @@ impl SplitAggregate {
             keys[at] = needed.group_key(&keys[at]).ok_or(UNGROUPED)?;
         }
         let is_alone = |&at: &usize| keys[at].try_as_col().is_some() && needed.columns.len() == others + 1;
-        let distinct_key = distinct_key.filter(is_alone).map(|_| others);
+        // The other branches have a null for that key, so they must have a null for the bits of a bitmap too.
+        let has_shared_bits = results.iter().filter_map(call_in).any(|call| {
+            let subtotal = call.params.args[0].try_as_col().filter(|it| it.relation == Some(QUALIFIER.into()));
+            call.func.name() == "bit_or" && subtotal.is_none()
+        });
+        let distinct_key = distinct_key.filter(|at| is_alone(at) && !has_shared_bits).map(|_| others);
         if needed.columns.is_empty() {
             needed.kept(&Additive::Count, &every_row());
         }

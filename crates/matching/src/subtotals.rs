@@ -151,8 +151,8 @@ impl NeededSubtotals<'_> {
         if is_float { Some(self.column(SubtotalKind::Key, key)) } else { self.shared(key) }
     }
 
-    /// The result of a call, as an expression of calls of the subtotals. `ty` is the type of its argument.
-    pub fn result(&mut self, call: &AggregateFunction, ty: &DataType) -> Result<Expr, String> {
+    /// The result of a call, as an expression of calls of the subtotals. `ty` is the type of its argument, and `keys` make its groups.
+    pub fn result(&mut self, call: &AggregateFunction, ty: &DataType, keys: &[Expr]) -> Result<Expr, String> {
         let (name, params) = (call.func.name(), &call.params);
         let ([argument], []) = (&params.args[..], &params.order_by[..]) else {
             return Err(
@@ -181,7 +181,10 @@ impl NeededSubtotals<'_> {
                 return Err(format!("{name}() of floats cannot be subtracted exactly, so cast them to NUMERIC"));
             }
             ("count" | "count_texts", true, _) if is_plain(ty) => self.again(call, SubtotalKind::Distinct, &argument),
-            // The planner uses `first_value` for one of the equal keys of a group, such as padded strings.
+            // Each would skip its own nulls, so their values could come from different rows.
+            ("first_value", ..) if !keys.iter().any(|key| stands_for(key, &argument)) => {
+                return Err("it takes one whole row of each group, as DISTINCT ON does".into());
+            }
             ("min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "any_value" | "first_value", ..)
                 if is_plain(ty) =>
             {
@@ -210,6 +213,12 @@ impl NeededSubtotals<'_> {
         call.params.args = vec![value];
         Some(Expr::AggregateFunction(call))
     }
+}
+
+/// Whether the planner groups by `key` in place of `value`, and shows the `first_value` of those equal values, such as padded strings.
+fn stands_for(key: &Expr, value: &Expr) -> bool {
+    matches!(key.clone().unalias(), Expr::ScalarFunction(call)
+        if matches!(call.name(), "rtrim" | "jsonb_key") && call.args == std::slice::from_ref(value))
 }
 
 /// The filter that this function needs to ignore nulls.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int32Array, Int64Array, RecordBatch};
 use datafusion::arrow::compute::{cast, filter_record_batch, is_not_null};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
+use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, exec_datafusion_err, internal_err};
@@ -122,7 +123,8 @@ impl RollupDefinition {
         let [conditions, keys, counts, sums] = shape.lists().map(|list| list.iter().map(compile).try_collect());
         let compiled = [conditions?, keys?, counts?, sums?];
         let read = columns.iter().map(|column| (&column.name, column.id, column.ty)).collect_vec();
-        let lists = shape.lists().map(|list| list.iter().map(spelled_out).collect_vec());
+        let spelled = |list: &[Expr]| list.iter().map(spelled_out).try_collect();
+        let lists: Vec<Vec<_>> = shape.lists().into_iter().map(spelled).try_collect()?;
         let fingerprint = xxh3_128(format!("{:?}", (table.id, read, lists, shape.period, &sum_places)).as_bytes());
         Ok(Self { table: table.id, table_columns, columns, shape, sum_places, compiled, schema, layout, fingerprint })
     }
@@ -221,15 +223,21 @@ impl RollupShape {
     }
 }
 
-/// Every part is printed by itself too, because a printed expression may lack parentheses.
-fn spelled_out(expr: &Expr) -> Vec<String> {
+/// A printed expression may lack parentheses, so every part is printed by itself too. A printed literal may lack quotes, nulls and its type,
+/// so each is given by its type and its bytes.
+fn spelled_out(expr: &Expr) -> DataFusionResult<Vec<String>> {
     let mut parts = Vec::new();
     let note = |part: &Expr| {
-        parts.push(part.to_string());
+        parts.push(format!("{} {part}", part.variant_name()));
+        if let Some(value) = part.as_literal() {
+            let converter = RowConverter::new(vec![SortField::new(value.data_type())])?;
+            let rows = converter.convert_columns(&[value.to_array()?])?;
+            parts.push(format!("{} {:?}", value.data_type(), rows.row(0).data()));
+        }
         Ok(false)
     };
-    silt_sql::plan_walk::Walk::exists(expr, note).expect("the walk cannot fail");
-    parts
+    silt_sql::plan_walk::Walk::exists(expr, note)?;
+    Ok(parts)
 }
 
 /// A null has the digits 0. Only plain `NUMERIC`s have scales.

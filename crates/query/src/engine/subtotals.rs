@@ -47,6 +47,8 @@ pub(super) struct RollupUse {
     is_dry_run: bool,
     /// The lines for `EXPLAIN`, if it may show any.
     notes: Option<Arc<Mutex<Vec<String>>>>,
+    /// The rollups that have failed it, and why. It waits for none of them again.
+    given_up: Arc<Mutex<Vec<(NamedRollup, Error)>>>,
 }
 
 impl RollupUse {
@@ -58,6 +60,7 @@ impl RollupUse {
             written: written.map(|table| table.id).collect(),
             is_dry_run: explained.is_some_and(|it| !it.analyze),
             notes: explained.filter(|it| !it.hides_details).map(|_| Arc::default()),
+            given_up: Arc::default(),
         }
     }
 
@@ -252,7 +255,15 @@ impl Answering<'_> {
         let edge = match piece {
             Piece::Edge(edge) => edge,
             Piece::Slice(slice) => {
-                let rows = aggregate.read(slice, Arc::clone(table), self.values()).await?;
+                let given_up = &self.allowed.given_up;
+                if let Some((_, error)) = given_up.lock().iter().find(|(it, _)| Arc::ptr_eq(&it.1, &slice.rollup.1)) {
+                    return Err(error.clone());
+                }
+                let rows = aggregate.read(slice, Arc::clone(table), self.values()).await;
+                if let Err(error) = &rows {
+                    given_up.lock().push((slice.rollup.clone(), error.clone()));
+                }
+                let rows = rows?;
                 let rows = execute_counted(self.context, || Ok(rows)).map_err(from_datafusion)?;
                 return rows
                     .and_then(|rows| std::future::ready(counted(rows)))
