@@ -87,7 +87,7 @@ fn operand_types<'a>(expr: &'a Expr, schema: &DFSchema) -> Vec<(&'a Expr, PgType
             as_peers(call.params.args.iter().step_by(2), schema)
         }
         Expr::InList(within) => as_peers([&*within.expr].into_iter().chain(&within.list), schema),
-        Expr::Between(range) => as_peers([&*range.expr, &range.low, &range.high], schema),
+        Expr::Between(range) => [&range.low, &range.high].map(|end| as_peers([&*range.expr, end], schema)).concat(),
         Expr::Case(case) => {
             let (whens, thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter().map(|(when, then)| (&**when, &**then)).unzip();

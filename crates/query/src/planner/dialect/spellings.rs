@@ -184,6 +184,7 @@ impl Dialect<'_> {
                 Some(mark(expr))
             }
             Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => Some(mark(expr)),
+            Expr::Between { expr, negated, low, high } => two_comparisons(expr, low, high, *negated),
             Expr::InList { list, .. } => {
                 untype_padded_texts(list);
                 if let Some(item) = list.iter_mut().find(|item| may_be_rounded(item)) {
@@ -480,11 +481,29 @@ fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
     })
 }
 
+/// As in PostgreSQL, `BETWEEN` is two comparisons, each with its own types. It stays whole only if its subject must not be copied.
+fn two_comparisons(subject: &Expr, low: &mut Expr, high: &mut Expr, negated: bool) -> Option<Expr> {
+    use BinaryOperator::*;
+    // A small bound, since ranges that are nested double at each level.
+    if is_volatile(subject) || subject.to_string().len() > MAX_COPIED_BYTES / 8 {
+        return None;
+    }
+    let (above, both, below) = if negated { (Lt, Or, Gt) } else { (GtEq, And, LtEq) };
+    let compared = |op, end| binary(subject.clone(), op, take(end));
+    Some(Expr::Nested(binary(compared(above, low), both, compared(below, high)).into()))
+}
+
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.
 /// With other operators it is a chain of comparisons, since DataFusion's own way takes null for false.
 fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) -> Result<Option<Expr>> {
     let is_in = *op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
     let list = match uncast_varchars(array).unwrap_or(array) {
+        // A quoted element takes its type from the other elements, and not from what they are compared with.
+        Expr::Array(ast::Array { elem, .. })
+            if elem.iter().any(|it| string_in(it).is_some()) && elem.iter().any(|it| literal(it).is_none()) =>
+        {
+            return containers::quantified(left, op, array, is_all).map(Some);
+        }
         Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => {
             // An array of nothing but quoted literals is one of texts, whose spaces count even beside a `CHAR(n)`.
             let is_of_texts = array.elem.iter().all(|item| literal(item).is_some());

@@ -420,20 +420,40 @@ fn round_items_to_reals(within: &mut InList, schema: &DFSchema) {
     }
 }
 
+/// Types the quoted items by these `peers` alone, where the other items of their list would give them another value.
+fn type_quoted_by<'a>(peers: &[DataType], items: impl IntoIterator<Item = &'a mut Expr>) -> Result<()> {
+    if matches!(peers.first(), Some(DataType::Date32 | DataType::Timestamp(..) | DataType::Float32)) {
+        for item in items.into_iter().filter(|item| quoted(item).is_some()) {
+            if let Some(ty) = target(&peers[0], None, peers, Use::Chosen)? {
+                cast_to(item, ty);
+            }
+        }
+    }
+    Ok(())
+}
+
 fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
     match expr {
         Expr::InList(within) => {
             round_items_to_reals(within, schema);
+            // PostgreSQL makes one array of the constants, and compares each other item by itself.
+            let constants = within.list.iter().filter(|item| !item.any_column_refs() && quoted(item).is_none());
+            let peers = Vec::from_iter([&*within.expr].into_iter().chain(constants).flat_map(|it| it.get_type(schema)));
+            type_quoted_by(&peers, &mut within.list)?;
             align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared)
         }
-        Expr::Between(range) => align(vec![&mut range.expr, &mut range.low, &mut range.high], schema, Use::Compared),
+        Expr::Between(range) => {
+            type_quoted_by(range.expr.get_type(schema).ok().as_slice(), [&mut *range.low, &mut *range.high])?;
+            align(vec![&mut range.expr, &mut range.low, &mut range.high], schema, Use::Compared)
+        }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsDistinctFrom | Operator::IsNotDistinctFrom, right }) => {
             align(vec![left, right], schema, Use::Compared)
         }
         Expr::Case(case) => {
-            let (whens, thens): (Vec<_>, Vec<_>) =
+            let (mut whens, thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
             if let Some(subject) = &mut case.expr {
+                type_quoted_by(subject.get_type(schema).ok().as_slice(), whens.iter_mut().map(|when| &mut **when))?;
                 align([&mut **subject].into_iter().chain(whens).collect(), schema, Use::Compared)?;
             }
             align(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema, Use::Chosen)
