@@ -67,14 +67,16 @@ impl<'a> OnConflict<'a> {
             _ => false,
         };
         let mut assignments = syntax::assignments(table, &update.assignments)?;
+        // The stored key may be spelled in another way: with the other zero, or with another scale.
+        let may_differ = |index: usize| match schema.columns[index].ty {
+            ColumnType::Real | ColumnType::Double => keeps_zeros,
+            ty => ty == ColumnType::AnyNumeric,
+        };
         let is_kept = |index: usize| {
-            let is_float = matches!(schema.columns[index].ty, ColumnType::Real | ColumnType::Double);
-            // The stored key may be spelled in another way: with the other zero, or with another scale.
-            let may_differ = keeps_zeros && is_float || schema.columns[index].ty == ColumnType::AnyNumeric;
-            may_differ && is_key(index) && assignments.iter().all(|&(assigned, _)| assigned != index)
+            may_differ(index) && is_key(index) && assignments.iter().all(|&(assigned, _)| assigned != index)
         };
         let kept = Vec::from_iter((0..schema.columns.len()).filter(|&index| is_kept(index)));
-        assignments.retain(|pair| !(is_key(pair.0) && is_copy(pair)));
+        let copied_keys = Vec::from_iter(assignments.extract_if(.., |pair| is_key(pair.0) && is_copy(pair)));
         syntax::refuse(assignments.iter().any(|&(index, _)| is_key(index)), "changing the key in ON CONFLICT")?;
 
         if update.selection.is_none() && assignments.iter().all(is_copy) {
@@ -87,6 +89,7 @@ impl<'a> OnConflict<'a> {
             return Ok(if is_whole { Self::SetAll } else { Self::Merge { named } });
         }
 
+        assignments.extend(copied_keys.into_iter().filter(|&(index, _)| may_differ(index)));
         let alias = insert
             .table_alias
             .as_ref()

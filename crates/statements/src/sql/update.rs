@@ -123,7 +123,8 @@ pub(super) async fn prepare(
                 ColumnSource::of(defaults::Assigned::Expression(Cow::Borrowed(expr)), output)
             }
             (Some((_, expr)), _) => {
-                moves_keys |= key_output.is_some();
+                // An upsert can assign only the equal key of its proposed row.
+                moves_keys |= key_output.is_some() && !request.is_given_rows;
                 let place = || format!("{}.{}", table.name, column.name);
                 ColumnSource::of(
                     defaults::assigned(expr, column, bindings).map_err(|error| error.context(place()))?,
