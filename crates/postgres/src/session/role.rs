@@ -69,9 +69,14 @@ impl Session {
         self.server.transactions.begin(self.role(), commit_delay).with_login(self.login.login)
     }
 
-    /// Starts a statement's clock, with the least of the session's own timeout, its role's limit and the node's.
+    /// Starts a statement's clock.
     pub(super) fn begin_statement(&mut self) {
-        self.client.begin_statement(self.variables.statement_timeout.into_iter().chain(self.time_limit()).min());
+        self.client.begin_statement(self.statement_timeout());
+    }
+
+    /// The least of the session's own timeout, its role's limit and the node's.
+    pub(super) fn statement_timeout(&self) -> Option<Duration> {
+        self.variables.statement_timeout.into_iter().chain(self.time_limit()).min()
     }
 
     /// The lesser of the role's limit and the node's. The session cannot raise it.

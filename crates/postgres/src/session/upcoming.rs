@@ -23,7 +23,9 @@ impl Session {
         }
         let is_write =
             |name: &str| self.statements.get(name).is_some_and(|it| matches!(it.statement, Statement::Write(_)));
-        let (mut runs, mut repeats, mut expected) = (Vec::new(), Vec::new(), Some(RepeatStep::Bind));
+        let (mut runs, mut repeats) = (Vec::new(), Vec::new());
+        // Repeats would run on the first run's clock.
+        let mut expected = self.statement_timeout().is_none().then_some(RepeatStep::Bind);
         let mut through = arrival.statement_end;
         for (message, end) in self.client.buffered_messages() {
             expected = match (message, expected) {
