@@ -34,6 +34,7 @@ mod transaction;
 pub mod values;
 pub mod workspace;
 pub mod write_set;
+mod written_names;
 
 use std::sync::Arc;
 use std::time::Duration;

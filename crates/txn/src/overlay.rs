@@ -102,7 +102,7 @@ impl<'a> Overlay<'a> {
         keys: &KeySelection,
         memory: &Reservation,
     ) -> Result<Option<Substitute>> {
-        self.writes.refuse_if_loaded(table)?;
+        self.writes.check_usable(table)?;
         let own = self.own(self.writes.len(), table.id).touching(keys);
         // A table that has only been renamed is still found in the snapshot, by its id.
         let stored = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored);

@@ -20,6 +20,7 @@ use crate::convert;
 use crate::displaced::Displaced;
 use crate::resources::Resources;
 use crate::table_write::{ColumnCoverage, ConflictRepair, KeySelection, TableWrite};
+use crate::written_names::WrittenNames;
 
 /// How far back a new premise is looked for.
 const RECENT_PREMISES: usize = 32;
@@ -33,6 +34,7 @@ pub struct WriteSet {
     /// Tables that it has locked or that it has searched, and that nobody else may write before it commits.
     table_reads: Vec<ReadSet>,
     displaced: Vec<Displaced>,
+    pub(crate) names: WrittenNames,
     /// For each schema that it has written under, the last time at which it saw that one committed.
     schemas_seen: BTreeMap<(TableId, SchemaVersion), SchemaSeen>,
     /// The tables in which it has rows that another's `ALTER` has made stale. Nobody may have written their keys since then.
@@ -96,6 +98,7 @@ impl WriteSet {
             premises: Vec::new(),
             table_reads: Vec::new(),
             displaced: Vec::new(),
+            names: WrittenNames::default(),
             schemas_seen: BTreeMap::new(),
             stale: BTreeMap::new(),
             loads: Vec::new(),
@@ -141,8 +144,10 @@ impl WriteSet {
         self.adoptions.push(HeldAdoption { table, steps: self.steps.len(), _guards: guards });
     }
 
-    /// The rows of a bulk load or a copy are in no snapshot until it commits, so later statements could not see them.
-    pub fn refuse_if_loaded(&self, table: &Table) -> Result<()> {
+    /// Fails if a statement that uses this table would miss the transaction's earlier writes. The rows of a bulk load or a copy are in no
+    /// snapshot until it commits.
+    pub fn check_usable(&self, table: &Table) -> Result<()> {
+        self.names.check(table)?;
         if self.adoptions.iter().any(|adoption| adoption.table == table.id) {
             let message =
                 format!("{} cannot be used in the transaction that clones or restores it; commit first", table.name);
@@ -238,6 +243,7 @@ impl WriteSet {
         self.premises.truncate(savepoint.premises);
         self.table_reads.truncate(savepoint.table_reads);
         self.displaced.truncate(savepoint.displaced);
+        self.names.roll_back_to(savepoint.steps);
         self.loads.truncate(savepoint.loads);
         self.adoptions.retain(|adoption| adoption.steps <= savepoint.steps);
         self.saved_steps = self.steps.len();
@@ -258,6 +264,7 @@ impl WriteSet {
 
     /// Order matters only within a table, so a write is appended to that table's last write if the two are alike.
     pub fn push(&mut self, write: TableWrite) {
+        self.names.note(&write.table, self.steps.len());
         let since_ddl = self.steps[self.saved_steps..].iter_mut().rev().map_while(|step| match step {
             WriteStep::Write(write) => Some(write),
             WriteStep::Ddl(..) => None,

@@ -410,7 +410,12 @@ impl Workspace {
         self.fresh_catalog().await?;
         let view = self.view.as_mut().expect("a refresh leaves a view");
         let displaced = displaced_by(&ddl, view.catalog(), view.snapshot().lsn);
+        // To keep the earlier catalog makes the DDL copy it.
+        let before = (!self.writes.names.is_empty()).then(|| view.catalog().clone());
         let has_effect = view.apply(&ddl, self.role)?;
+        if let Some(before) = before {
+            self.writes.names.follow_own_ddl(&before, view.catalog());
+        }
         if has_effect {
             self.writes.push_ddl(ddl, view.catalog(), displaced);
         }

@@ -11,7 +11,7 @@ use super::Workspace;
 impl Workspace {
     /// Checks that the role may write to a table in this way. Every write passes through here.
     pub async fn authorize(&mut self, table: &Table, needed: Privileges) -> Result<()> {
-        self.writes.refuse_if_loaded(table)?;
+        self.writes.check_usable(table)?;
         self.check_repeatable(table, false)?;
         if let Some(view) = &self.view {
             if needed != Privileges::SELECT {
