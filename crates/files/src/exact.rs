@@ -9,38 +9,26 @@ use silt_sql::types::{TimeZone, input};
 
 use crate::shown;
 
-const DAY_MICROS: i64 = 86_400_000_000;
-
 /// Whether [`check_text`] can fail for this type.
 pub fn may_round(ty: ColumnType) -> bool {
     use ColumnType::*;
     matches!(ty, Numeric { .. } | Real | Double | Date | Timestamp | TimestampTz | Time | Interval | Array(_))
+        || matches!(ty, Varchar { max_chars: Some(_) })
 }
 
 /// `stored` is what the column has made of `text`.
 pub fn check_text(ty: ColumnType, text: &[u8], stored: Datum<'_>, zone: &TimeZone) -> Result<()> {
     use ColumnType::*;
-    let read_as = |ty, zone: &TimeZone| match input::text(ty, text, zone, &mut Vec::new()) {
-        Ok(Datum::Int(micros)) => Some(micros),
-        _ => None,
-    };
-    let has_offset = || {
-        let mut utc = TimeZone::utc();
-        utc.date_order = zone.date_order;
-        read_as(TimestampTz, &utc).is_some_and(|micros| Datum::Int(micros) != stored)
-    };
     let lost = match (ty, stored) {
         (Numeric { scale, .. }, _) if Digits::of(text).places() > scale.into() => "decimal places",
         (Real, Datum::Float(float)) if !is_shown_by(text, float as f32) => "digits",
         (Double, Datum::Float(float)) if !is_shown_by(text, float) => "digits",
-        (Date, _) if text.len() > 10 && read_as(Timestamp, zone).is_some_and(|at| at % DAY_MICROS != 0) => {
-            "a time of day"
+        (Date | Timestamp | TimestampTz | Time, _) if let Some(part) = input::time::dropped_part(ty, text, zone) => {
+            part
         }
-        (Timestamp | TimestampTz | Time | Interval, _) if has_nanoseconds(text) => "nanoseconds",
-        // An offset has a sign, which follows the date, or a name.
-        (Timestamp, _) if text.iter().skip(11).any(|byte| !b"0123456789:. ".contains(byte)) && has_offset() => {
-            "an offset from UTC"
-        }
+        (Date | Timestamp | TimestampTz | Time | Interval, _) if has_nanoseconds(text) => "nanoseconds",
+        (Timestamp | TimestampTz | Time, _) if text.windows(3).any(|it| it == b":60") => "a leap second",
+        (Varchar { .. }, Datum::Bytes(kept)) if kept.len() < text.len() => "trailing spaces",
         (Array(_), _) => {
             for item in input::array_items(&String::from_utf8_lossy(text))?.iter().flatten() {
                 check_text(
@@ -68,9 +56,8 @@ pub fn would_round(what: &str, ty: impl std::fmt::Display) -> Error {
 }
 
 pub(crate) fn has_nanoseconds(time: &[u8]) -> bool {
-    let Some(clock) = memchr::memchr(b':', time) else { return false };
-    let fraction = time[clock..].iter().skip_while(|&&byte| byte != b'.').skip(1);
-    fraction.take_while(|byte| byte.is_ascii_digit()).skip(6).any(|&digit| digit != b'0')
+    let is_finer = |fraction: &[u8]| fraction.iter().take_while(|it| it.is_ascii_digit()).skip(6).any(|&it| it != b'0');
+    time.split(|&byte| byte == b'.').skip(1).any(is_finer)
 }
 
 /// Whether a float is shown with the same digits, either here or by a program that prints more of them, as NumPy does.
@@ -127,6 +114,14 @@ mod tests {
                 ["2026-03-04 10:00:00.123456000", "2026-03-04T10:00:00Z", "04.03.2026 10:00"],
                 ["2026-03-04 10:00:00.0000001", "2026-03-04 10:00:00-02"],
             ),
+            (Date, ["2026-03-04Z", "5874897-12-31", "infinity"], ["2026-03-04+02", "2026-03-04 00:00:00.0000001"]),
+            (Time, ["10:00", "10:00Z", "allballs"], ["2026-03-04 10:00", "10:00 EST"]),
+            (
+                TimestampTz,
+                ["2026-03-04+02", "20260304T100000.5", "epoch"],
+                ["2016-12-31 23:59:60", "20260304T100000.0000001"],
+            ),
+            (Varchar { max_chars: Some(2) }, ["ab", "a ", ""], ["ab ", "   "]),
             (cents.array(), ["{}", "{1.5,NULL}", "{1}"], ["{1.001}", "{1,2.555}"]),
         ];
         for (ty, kept, changed) in cases {

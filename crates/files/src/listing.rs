@@ -6,6 +6,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_store::{BucketLocation, ExternalObject, ExternalStore};
 
+use crate::input::FileVersion;
 use crate::{InputFile, exports, folder, malformed};
 
 /// There is at least one. `is_folder` says that the location does not mean an object of that very name.
@@ -69,7 +70,9 @@ fn add_files(path: &Path, below: &str, files: &mut Vec<InputFile>) -> Result<()>
     let failed = |error| Error::invalid(SqlState::IO_ERROR, format!("{}: {error}", path.display()));
     let metadata = path.metadata().map_err(failed)?;
     if metadata.is_file() {
-        files.extend((metadata.len() > 0).then(|| InputFile::Local { path: path.into(), size_bytes: metadata.len() }));
+        files.extend(
+            (metadata.len() > 0).then(|| InputFile::Local { path: path.into(), version: FileVersion::of(&metadata) }),
+        );
         return Ok(());
     } else if !metadata.is_dir() {
         return Err(failed(std::io::Error::other("it is neither a file nor a folder; for a pipe, use psql's \\copy")));

@@ -1,8 +1,8 @@
 //! What the start of a CSV file says: its delimiter, its header, and where its rows begin.
 //!
 //! Unless the delimiter is given, each of the usual ones is tried on the first records. Those are kept that fit the table,
-//! then those that divide the first line, and then those that give all records one width. The verdict depends only on the
-//! first [`SAMPLE_BYTES`] of text, so it is the same however the file arrives.
+//! then those that divide the first line, and then those that give all records one width, and the header too. To have
+//! two left is an error. The verdict depends only on the first [`SAMPLE_BYTES`] of text, so it is the same however the file arrives.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -26,14 +26,12 @@ pub struct CsvOptions {
     pub header: CsvHeader,
     /// How many lines come before the header, or before the rows.
     pub skipped_lines: usize,
-    /// Whether it is an error for two delimiters to fit. Otherwise the usual one is taken.
-    pub refuses_doubt: bool,
 }
 
 impl Default for CsvOptions {
     fn default() -> Self {
         let header = CsvHeader::Absent;
-        Self { delimiter: None, quote: Some(b'"'), escape: None, header, skipped_lines: 0, refuses_doubt: false }
+        Self { delimiter: None, quote: Some(b'"'), escape: None, header, skipped_lines: 0 }
     }
 }
 
@@ -104,13 +102,15 @@ impl CsvLayout {
             Err(_) => {}
         }
         let fits = |trial: &LayoutTrial| target.is_some_and(|target| trial.layout.fits(path, options, target));
-        let tests: [&dyn Fn(&LayoutTrial) -> bool; 3] = [&fits, &|it| it.layout.width(options) > 1, &|it| it.is_even];
+        let divides_header = |it: &LayoutTrial| it.layout.header.len() == it.layout.width(options);
+        let tests: [&dyn Fn(&LayoutTrial) -> bool; 4] =
+            [&fits, &|it| it.layout.width(options) > 1, &|it| it.is_even, &divides_header];
         for test in tests {
             if trials.len() > 1 && trials.iter().any(test) {
                 trials.retain(test);
             }
         }
-        if trials.len() > 1 && options.refuses_doubt {
+        if trials.len() > 1 {
             let found =
                 trials.iter().map(|trial| format!("{:?}", char::from(trial.layout.dialect.delimiter))).join(" or ");
             return Err(malformed(format!(

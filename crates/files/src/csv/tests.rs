@@ -46,7 +46,7 @@ fn a_backslash_before_a_quote_is_read_only_if_one_reading_makes_sense() {
 #[test]
 fn the_delimiter_is_the_one_that_fits() {
     let found = |path, text: &str, header, columns: &[&str]| {
-        let options = CsvOptions { header, refuses_doubt: true, ..CsvOptions::default() };
+        let options = CsvOptions { header, ..CsvOptions::default() };
         let column = |name: &&str| TargetColumn { name: name.to_string(), ty: ColumnType::Text, is_exact: false };
         let target = Target { columns: columns.iter().map(column).collect(), ..Target::default() };
         let layout = CsvLayout::of(path, text.as_bytes(), true, &options, (!columns.is_empty()).then_some(&target));

@@ -52,6 +52,7 @@ struct ColumnGuess {
     /// Only a key has them.
     manners: Option<Manners>,
     has_only_date_shapes: bool,
+    has_nanoseconds: bool,
     is_unnamed: bool,
     /// Whether a header names it, and not only a path.
     is_in_header: bool,
@@ -258,6 +259,7 @@ impl TextGuess {
             types: None,
             manners: self.key.iter().any(|key| key == name).then(Manners::default),
             has_only_date_shapes: true,
+            has_nanoseconds: false,
             is_unnamed: false,
             is_in_header: false,
         });
@@ -265,16 +267,14 @@ impl TextGuess {
     }
 
     /// `own` is the type that the value would have by itself.
-    fn narrow(&mut self, column: Option<usize>, mut own: ColumnType, text: &str) {
+    fn narrow(&mut self, column: Option<usize>, own: ColumnType, text: &str) {
         use ColumnType::*;
         let Some(column) = column.map(|column| &mut self.columns[column]) else { return };
         if let Some(manners) = &mut column.manners {
             manners.add(own, text);
-            // A timestamp is rounded to microseconds, so two such keys could become one.
-            if matches!(own, Timestamp | TimestampTz) && has_nanoseconds(text.as_bytes()) {
-                own = Text;
-            }
         }
+        // A timestamp is rounded to microseconds, which may take it into the next year.
+        column.has_nanoseconds |= matches!(own, Timestamp | TimestampTz) && has_nanoseconds(text.as_bytes());
         column.has_only_date_shapes =
             column.has_only_date_shapes && own == Text && type_of_moment(text, true).is_some();
         let is_number = matches!(own, BigInt | Double);
@@ -310,6 +310,10 @@ impl ColumnGuess {
                 ),
             ),
             Some(ty @ (Text | Jsonb)) => (ty, None),
+            Some(_) if self.has_nanoseconds => (
+                Text,
+                Some("its times have nanoseconds, which a timestamp would round; to accept that, make the table first"),
+            ),
             Some(_) if self.manners.is_some_and(|manners| manners.are_mixed) => {
                 (Text, Some("its values are spelled in several ways, so two keys could become one in another type"))
             }

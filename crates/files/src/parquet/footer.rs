@@ -70,6 +70,14 @@ impl ParquetFooter {
     pub fn columns(&self, path: &str, target: &Target) -> Result<MatchedColumns> {
         let stored = self.fields().iter().map(|field| field.name().clone());
         let names = Vec::from_iter(stored.chain(self.range_index().map(|index| index.name)));
+        if let Some(RangeIndex { name, fits: false, .. }) = self.range_index()
+            && (target.listed.is_empty() || target.wanted(&name, |it| self.fields().find(it).is_some()).is_some())
+        {
+            return Err(malformed(format!(
+                "pandas kept its index \"{name}\" only as a range of another length than the file, so no row's value is known; \
+                 write it with to_parquet(index=True), or list the other columns (--columns) to ignore it"
+            )));
+        }
         let mut columns = target.match_names(path, &names, &[])?;
         columns.has_range_index = columns.read.pop_if(|last| *last == self.fields().len()).is_some();
         if columns.read.is_empty() {

@@ -13,6 +13,7 @@ mod pages;
 mod range_index;
 mod reader;
 mod thrift;
+mod times;
 mod values;
 
 use silt_core::error::contain_panics;
@@ -21,6 +22,7 @@ use silt_core::{ErrorKind, Result};
 pub use self::footer::{ParquetFooter, RowGroups};
 pub use self::groups::{CheckedGroups, DECODING_MEMORY_BYTES};
 pub use self::reader::{ParquetFile, ParquetReader};
+pub use self::times::with_exported_infinity;
 pub use self::values::TypedValues;
 pub(crate) use self::values::meant_type;
 

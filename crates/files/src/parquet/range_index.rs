@@ -17,12 +17,14 @@ use super::values::TypedValues;
 #[derive(Clone)]
 pub(crate) struct RangeIndex {
     pub name: String,
+    /// Otherwise it is the index of a whole of which the file is a part, or the reverse, and nothing says which row had which value.
+    pub fits: bool,
     next: i64,
     step: i64,
 }
 
 impl RangeIndex {
-    /// An index with no name only numbers the rows. One of another length is that of a table of which the file is a part.
+    /// An index with no name only numbers the rows.
     pub(super) fn in_note(note: &str, rows: u64) -> Option<Self> {
         let note: Value = serde_json::from_str(note).ok()?;
         let [index] = &note["index_columns"].as_array()?[..] else { return None };
@@ -30,7 +32,7 @@ impl RangeIndex {
         let span = (i128::from(stop) - i128::from(start)) * i128::from(step.signum());
         let fits = step != 0 && (span.max(0) as u128).div_ceil(step.unsigned_abs().into()) == rows.into();
         let name = index["name"].as_str()?.to_owned();
-        (fits && index["kind"] == "range").then_some(Self { name, next: start, step })
+        (index["kind"] == "range").then_some(Self { name, fits: fits || rows == 0, next: start, step })
     }
 
     /// Every row's value lies between the start and the stop, so what wraps on the way comes out right.

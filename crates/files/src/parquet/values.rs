@@ -15,12 +15,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder, make_array, new_null_array,
-};
+use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder, new_null_array};
 use arrow::datatypes::{
-    DataType, Field, FieldRef, IntervalMonthDayNano, IntervalUnit, Schema as ArrowSchema, Time64NanosecondType,
-    TimeUnit, TimestampNanosecondType,
+    DataType, Field, FieldRef, IntervalMonthDayNano, IntervalUnit, Schema as ArrowSchema, TimeUnit,
 };
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
@@ -36,7 +33,9 @@ use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::convert::plain;
 use silt_sql::types::{self, PgType, TimeZone};
 
+use super::times::{with_own_infinity, with_whole_microseconds};
 use crate::TargetColumn;
+use crate::exact::would_round;
 use crate::exports::NUMERIC_COLUMNS;
 
 /// The key in a field's metadata which says that its bytes are an interval.
@@ -205,7 +204,9 @@ fn as_meant(field: &Field, values: &ArrayRef, column: &TargetColumn) -> Result<A
     let is_in_nanoseconds = |leaf: &Field| {
         matches!(
             leaf.data_type(),
-            DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond)
+            DataType::Timestamp(TimeUnit::Nanosecond, _)
+                | DataType::Time64(TimeUnit::Nanosecond)
+                | DataType::Duration(TimeUnit::Nanosecond)
         )
     };
     let cut = leaves_of(field).into_iter().any(is_in_nanoseconds).then(|| with_whole_microseconds(values));
@@ -213,7 +214,7 @@ fn as_meant(field: &Field, values: &ArrayRef, column: &TargetColumn) -> Result<A
     if column.is_exact && cut.as_ref().is_some_and(|cut| cut != values) {
         return Err(has_nanoseconds());
     }
-    let values = cut.as_ref().unwrap_or(values);
+    let values = &with_own_infinity(cut.as_ref().unwrap_or(values))?;
     let from = PgType::of(values.data_type());
     let [leaf] = leaves_of(field)[..] else { return Ok(values.clone()) };
     if from.is_array != matches!(to, ColumnType::Array(_)) {
@@ -226,7 +227,13 @@ fn as_meant(field: &Field, values: &ArrayRef, column: &TargetColumn) -> Result<A
         // The upper half of this type's range does not fit the `BIGINT` that it is otherwise taken for.
         (DataType::UInt64, _, to) if !is_integer(to) => cast(values, DataType::Decimal128(20, 0)),
         // No `NUMERIC` has so many digits, so they go straight to the column's type.
-        (DataType::Decimal256(39.., _), _, to) if is_integer(to) => cast(values, DataType::Decimal128(38, 0)),
+        (DataType::Decimal256(39.., _), _, to) if is_integer(to) => {
+            let whole = cast(values, DataType::Decimal128(38, 0))?;
+            if column.is_exact && cast(&whole, leaf.data_type().clone())? != cast(values, leaf.data_type().clone())? {
+                return Err(would_round("it has decimal places", to));
+            }
+            Ok(whole)
+        }
         (DataType::Decimal256(39.., _), ..) => cast(values, DataType::Utf8),
         // Some writers do not mark their strings as text, and none can say that sixteen bytes are not a UUID.
         (_, ColumnType::Bytea, to) if is_json || is_text(to) => cast(&cast(values, DataType::Binary)?, DataType::Utf8),
@@ -263,28 +270,6 @@ fn lacks_spelling(ty: &DataType) -> bool {
         List(item) | LargeList(item) | FixedSizeList(item, _) => lacks_spelling(item.data_type()),
         Struct(fields) => fields.iter().any(|field| lacks_spelling(field.data_type())),
         _ => matches!(ty, Map(..) | ListView(_) | LargeListView(_)),
-    }
-}
-
-/// Drops the nanoseconds of times and timestamps. A cast would move some to the next microsecond, which may be in the next day.
-fn with_whole_microseconds(values: &ArrayRef) -> Result<ArrayRef> {
-    let whole = |nanos: i64| nanos.saturating_sub(nanos.rem_euclid(1000));
-    match values.data_type() {
-        DataType::Time64(TimeUnit::Nanosecond) => {
-            Ok(Arc::new(values.as_primitive::<Time64NanosecondType>().unary::<_, Time64NanosecondType>(whole)))
-        }
-        DataType::Timestamp(TimeUnit::Nanosecond, zone) => {
-            let times = values.as_primitive::<TimestampNanosecondType>();
-            let cut = times.unary::<_, TimestampNanosecondType>(whole);
-            Ok(Arc::new(cut.with_timezone_opt(zone.clone())))
-        }
-        ty if ty.is_nested() => {
-            let data = values.to_data();
-            let cut = |child: &ArrayData| Ok(with_whole_microseconds(&make_array(child.clone()))?.to_data());
-            let children = data.child_data().iter().map(cut).collect::<Result<_>>()?;
-            data.into_builder().child_data(children).build().map(make_array).map_err(Error::internal)
-        }
-        _ => Ok(values.clone()),
     }
 }
 

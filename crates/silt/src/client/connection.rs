@@ -8,7 +8,7 @@ use futures::StreamExt;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio_postgres::config::SslMode;
-use tokio_postgres::{AsyncMessage, Client, Config};
+use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::local;
@@ -116,4 +116,10 @@ pub fn explain(error: tokio_postgres::Error) -> anyhow::Error {
     let Some(refusal) = error.as_db_error() else { return error.into() };
     let hint = refusal.hint().map(|hint| format!("\nhint: {hint}")).unwrap_or_default();
     anyhow!("{} ({}){hint}", refusal.message(), refusal.code().code())
+}
+
+/// Nulls are left out.
+pub async fn first_column(client: &Client, sql: &str) -> Result<Vec<String>> {
+    let value = |message| if let SimpleQueryMessage::Row(row) = message { row.get(0).map(str::to_owned) } else { None };
+    Ok(client.simple_query(sql).await.map_err(explain)?.into_iter().filter_map(value).collect())
 }

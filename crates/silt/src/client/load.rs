@@ -17,7 +17,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 use super::connection::{ConnectionOptions, explain};
 use super::reading::{FileFormat, ReadingOptions};
 use super::upload::Upload;
-use super::{column_list, max_memory_bytes, quoted, quoted_names};
+use super::{column_list, max_memory_bytes, new_table, quoted, quoted_names};
 use crate::progress::ProgressBar;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -171,9 +171,22 @@ impl SettledLoad<'_> {
 
     /// The table is made in a commit of its own, because only a table that exists can be bulk loaded.
     async fn load_bucket(&self, location: &BucketLocation, is_folder: bool, creation: Option<String>) -> Result<u64> {
-        if let Some(sql) = creation {
-            self.execute(&sql).await?;
+        let LoadOptions { table, key, .. } = self.command;
+        let is_new = match creation {
+            Some(sql) => new_table::create(self.client, table, key, &sql).await?,
+            None => false,
+        };
+        let rows = self.copy_from_bucket(location, is_folder).await;
+        if is_new
+            && rows.is_err()
+            && let Err(error) = new_table::drop_if_empty(self.client, table).await
+        {
+            eprintln!("note: the new table {table} could not be dropped again: {error}");
         }
+        rows
+    }
+
+    async fn copy_from_bucket(&self, location: &BucketLocation, is_folder: bool) -> Result<u64> {
         let slash = if is_folder && !location.path().is_empty() { "/" } else { "" };
         let url = quoted(&format!("{location}{slash}"), '\'');
         let LoadOptions { table, columns, reading, .. } = self.command;
@@ -208,10 +221,10 @@ impl SettledLoad<'_> {
 
     async fn load_files(&self, files: &[InputFile], creation: Option<String>) -> Result<u64> {
         self.execute("BEGIN").await?;
+        let LoadOptions { table, key, columns, reading, .. } = self.command;
         if let Some(sql) = creation {
-            self.execute(&sql).await?;
+            new_table::create(self.client, table, key, &sql).await?;
         }
-        let LoadOptions { table, columns, reading, .. } = self.command;
         let mut bar = ProgressBar::new();
         let rows = Upload { client: self.client, table, listed: columns, format: self.format, reading }
             .send(files, &mut bar)

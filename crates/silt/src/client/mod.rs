@@ -6,6 +6,7 @@ mod check;
 mod connection;
 mod lent_snapshot;
 mod load;
+mod new_table;
 mod reading;
 mod sql;
 mod upload;

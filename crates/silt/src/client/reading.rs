@@ -89,7 +89,7 @@ impl ReadingOptions {
     pub fn for_guess(&self, format: FileFormat) -> TextFormat {
         let Self { delimiter, quote, escape, skip: skipped_lines, .. } = *self;
         let header = if self.no_header { CsvHeader::Absent } else { CsvHeader::Followed };
-        let options = CsvOptions { delimiter, quote, escape, header, skipped_lines, refuses_doubt: true };
+        let options = CsvOptions { delimiter, quote, escape, header, skipped_lines };
         if format == FileFormat::Json { TextFormat::Json } else { TextFormat::Csv(options, self.null.clone()) }
     }
 

@@ -14,9 +14,9 @@ use silt_files::{InputFile, Target, TargetColumn};
 use silt_sql::types::output::Printer;
 use silt_sql::types::{PgType, TimeZone};
 use silt_txn::values::rows::DELETED;
-use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
+use tokio_postgres::{Client, CopyInSink};
 
-use super::connection::explain;
+use super::connection::{explain, first_column};
 use super::reading::{FileFormat, ReadingOptions};
 use super::{column_list, max_memory_bytes, quoted};
 use crate::progress::ProgressBar;
@@ -84,9 +84,7 @@ impl Upload<'_> {
                 OR 'version_column="' || replace(attname, '"', '""') || '"' = ANY(reloptions))"#,
             quoted(self.table, '\'')
         );
-        let name =
-            |message| if let SimpleQueryMessage::Row(row) = message { row.get(0).map(str::to_owned) } else { None };
-        Ok(self.client.simple_query(&sql).await.map_err(explain)?.into_iter().filter_map(name).collect())
+        first_column(self.client, &sql).await
     }
 
     async fn send_text(&self, file: &InputFile, format: &str, mut show: impl FnMut(f64)) -> Result<u64> {

@@ -17,7 +17,8 @@ impl FieldChecks {
     /// There are none if nothing could fail.
     pub fn new(column: &Column, is_exact: bool, doubts_dates: bool) -> Option<Self> {
         let dates = (doubts_dates && has_dates(column.ty)).then(DateEvidence::default);
-        (is_exact && !assign::is_text(column.ty) || dates.is_some()).then_some(Self { is_exact, dates })
+        let may_change = !assign::is_text(column.ty) || exact::may_round(column.ty);
+        (is_exact && may_change || dates.is_some()).then_some(Self { is_exact, dates })
     }
 
     /// A text that is no value of the column passes, and is left for the writer to refuse.
@@ -39,7 +40,7 @@ impl FieldChecks {
     /// A value is held exactly if it can be had back.
     #[inline]
     pub fn check_value(&self, column: &Column, from: ColumnType, datum: Datum<'_>, zone: &TimeZone) -> Result<()> {
-        if !self.is_exact || from == column.ty && column.second_digits.is_none() {
+        if !self.is_exact || assign::is_text(column.ty) || from == column.ty && column.second_digits.is_none() {
             return Ok(());
         }
         let (mut there, mut back) = (Vec::new(), Vec::new());

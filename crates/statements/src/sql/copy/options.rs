@@ -272,7 +272,6 @@ impl CopyOptions {
         copy.delimiter = csv.delimiter.unwrap_or(copy.delimiter);
         copy.quote = csv.quote.unwrap_or(copy.quote);
         copy.escape = csv.escape.unwrap_or(copy.quote);
-        csv.refuses_doubt = copy.file.detects;
         csv.header = match copy.header {
             CopyHeader::Absent => CsvHeader::Absent,
             CopyHeader::Present if copy.file.detects => CsvHeader::Followed,

@@ -101,7 +101,28 @@ pub(super) fn timestamp(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -
 
 /// A time of day, in microseconds since midnight.
 pub(crate) fn time_of_day(input: &str) -> Result<i64> {
-    spelled::time_of_day(input.as_bytes()).map_err(|fault| fault.of(input.as_bytes(), "a TIME"))
+    Ok(spelled::time_of_day(input.as_bytes()).map_err(|fault| fault.of(input.as_bytes(), "a TIME"))?.micros)
+}
+
+/// Names a part of a valid text that a date, a time or a timestamp does not keep. Fractions of a microsecond are not looked for.
+pub fn dropped_part(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -> Option<&'static str> {
+    let Moment { days, micros, zone } = match ty {
+        ColumnType::Time => spelled::time_of_day(input).ok()?,
+        _ => moment(ty, input, session_zone.date_order).ok()?,
+    };
+    // A date may be too remote to be a timestamp.
+    let local = check_timestamp(days.saturating_mul(DAY_MICROS).saturating_add(micros)).unwrap_or(0);
+    let is_skipped = |zone: &TimeZone| zone.to_local(zone.from_local(local)) != local;
+    const SKIPPED: &str = "a time that its zone skips, and";
+    match (ty, &zone) {
+        (ColumnType::Date, _) if micros != 0 => Some("a time of day"),
+        (ColumnType::Time, _) if days != 0 => Some("a date"),
+        (ColumnType::TimestampTz, Zone::Session) => is_skipped(session_zone).then_some(SKIPPED),
+        (ColumnType::TimestampTz, Zone::Named(zone)) => is_skipped(zone).then_some(SKIPPED),
+        (ColumnType::TimestampTz, _) | (_, Zone::Session | Zone::East { seconds: 0 }) => None,
+        (_, Zone::Named(zone)) if zone.from_local(local) == local => None,
+        _ => Some("an offset from UTC"),
+    }
 }
 
 /// Rounds as PostgreSQL does, which reads the fraction as a float.

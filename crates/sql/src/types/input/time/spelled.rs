@@ -21,22 +21,22 @@ pub(super) fn moment(input: &[u8], order: DateOrder) -> Result<Moment, Fault> {
     Ok(Moment { micros: fields.micros()?, days: fields.days()?, zone: fields.zone.unwrap_or_default() })
 }
 
-/// A date before the time and a zone after it are checked, and then ignored.
-pub(super) fn time_of_day(input: &[u8]) -> Result<i64, Fault> {
+/// A date may come before the time, and a zone after it.
+pub(super) fn time_of_day(input: &[u8]) -> Result<Moment, Fault> {
     let text = lower_case(input)?;
     if text == "allballs" {
-        return Ok(0);
+        return Ok(Moment { days: 0, micros: 0, zone: Zone::Session });
     }
     let tokens = split(&text)?;
     let has_date = matches!(tokens[..], [Token::Compound(_), Token::Clock(_), ..]);
     let mut fields = Fields { whole_date: (!has_date).then_some(0), ..Fields::default() };
     fields.read(&tokens)?;
-    fields.days()?;
+    let days = fields.days()?;
     let needs_date = matches!(&fields.zone, Some(Zone::Named(zone)) if !zone.is_fixed());
     if fields.clock.is_none() || fields.weekday.is_some() || (needs_date && !has_date) {
         return Err(Fault::Syntax);
     }
-    fields.micros()
+    Ok(Moment { days, micros: fields.micros()?, zone: fields.zone.unwrap_or_default() })
 }
 
 #[derive(Default)]

@@ -119,7 +119,9 @@ struct ObjectShape {
 
 impl ObjectShape {
     fn of(columns: &[ResultColumn], zone: &TimeZone) -> Result<Self> {
-        if let Some(name) = columns.iter().map(|column| &column.name).duplicates().next() {
+        if columns.is_empty() {
+            return Err(Error::unsupported("a Parquet file must have at least one column"));
+        } else if let Some(name) = columns.iter().map(|column| &column.name).duplicates().next() {
             return Err(Error::invalid(
                 SqlState::DUPLICATE_COLUMN,
                 format!("column \"{name}\" is given more than once"),
@@ -147,7 +149,7 @@ impl ObjectShape {
             BaseType::Column(ColumnType::BPCHAR) => Ok(values),
             // A `CHAR(n)` is held without its padding.
             BaseType::Column(ColumnType::Char { max_chars }) => padded(&values, max_chars as usize),
-            _ => Ok(values),
+            _ => silt_files::parquet::with_exported_infinity(&values),
         }
     }
 

@@ -66,7 +66,8 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
 
     let objects = silt_files::list_objects(&store, location, statement.is_folder).await?;
     Box::pin(uploads::refuse_unfinished_exports(&store, location, &objects)).await?;
-    if statement.options.file.detects {
+    // Rows that differ only in a partition would replace each other.
+    if statement.options.file.detects || !table.schema.has_hidden_key() {
         load.target.check_paths(objects.iter().map(|object| store.url_of(&object.key)))?;
     }
     let survey = Box::pin(InputSurvey::of(loader, &store, &objects, &load)).await?;

@@ -22,6 +22,8 @@ use crate::sql::copy::options::CopyFormat;
 pub(super) const OBJECTS_AT_ONCE: usize = 32;
 /// A guess at the size of a row of text, from which the table's number of tablets follows.
 const TEXT_ROW_BYTES: u64 = 100;
+/// The longest byte order mark.
+const MAX_MARK_BYTES: u64 = 3;
 
 /// Some whole rows of one object, which can be decoded without the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +138,9 @@ impl InputSurvey {
                 section.bytes.start = (plain_start.unwrap_or(0) + std::mem::take(&mut layout.rows_start)) as u64;
                 section.layout = Some(layout);
             }
+        } else if is_divided {
+            is_divided =
+                options.file.charset.plain_start(&file.read(0..size_bytes.min(MAX_MARK_BYTES)).await?).is_some();
         }
         Self::new(vec![(section, is_divided)], size_bytes.div_ceil(TEXT_ROW_BYTES), &names, load)
     }
