@@ -61,3 +61,8 @@ the state machine forgets old replies and written keys. Both have a bound. So th
 | A greedy role leaves too little for another's large query. | Beside one role's idle cursors, joins that had succeeded alone got `53000`. The largest succeeded when it had been retried for four seconds. | That is the refusal of P68. [Security](../docs/security.md#what-is-not-protected) says so. |
 
 The other entries under [what is not bounded](../docs/architecture/memory.md#what-is-not-bounded) were not run.
+
+## The work that CI refused
+
+`d7c293c6` is the whole tree that followed `1cfe6aed`, mostly speed work. CI refused it, so it is in the history and not in the tree. It has joins that spill, MySQL's cascades and XA,
+value indexes, and a fix of F-112. Its journal has the measurements, and names A-205, A-206, A-208 and A-209, which have no case here. A-220 there is G-17.
