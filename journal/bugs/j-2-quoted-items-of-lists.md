@@ -4,7 +4,9 @@
 
 **Cause.** A quoted item took the type that the whole list has in common.
 
-**Fix.** It takes that of the subject and the constants in `IN`, of the subject in `CASE`, and of the other elements in an array.
+**Fix.** It takes that of the subject and the constants in `IN`, of the subject in `CASE`, and, if it has a time of day, of the other elements in an array.
+
+It is not closed. Random lists still differ where a parameter is described first, where `CHAR` meets `VARCHAR`, and where a float meets an exact number. Each item would have to be a comparison of its own, as in `BETWEEN`.
 
 **Test.** Its cases in `tests/bugs/drivers_cases.py`. `mixed_operands.py` has random lists.
 

@@ -1,6 +1,8 @@
 """Rollups and caches change no answer."""
 
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, case, happens, outcome, until
 
@@ -159,3 +161,71 @@ def a_distinct_count_may_be_filtered_by_a_joined_table_with_no_view():
 @case
 def a_distinct_count_may_be_filtered_by_a_joined_table_with_no_view_control():
     count_buyers("count(DISTINCT CASE WHEN online THEN customer END)", has_view=False)
+
+
+def correct_a_date(typo):
+    view = "CREATE OR REPLACE VIEW current AS SELECT * FROM t WHERE valid_until = '{}'"
+    with Cluster() as cluster:
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (id INT PRIMARY KEY, valid_until DATE); INSERT INTO t VALUES (1, 'infinity'), (2, '2020-01-01')")
+        db.execute(view.format(typo))
+        db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM current")
+        until_ready(db)
+        if outcome(db, view.format("infinity")) == "0A000":
+            return
+        for _ in range(15):
+            until_ready(db)
+            got = outcome(db, "SELECT * FROM v")
+            assert got == [(1,)], f"the view gives {got}, but one row is valid for ever"
+            time.sleep(0.2)
+
+
+@case
+def a_view_that_is_replaced_tells_the_infinities_apart():
+    """A-234"""
+    correct_a_date("-infinity")
+
+
+@case
+def a_view_that_is_replaced_tells_the_infinities_apart_control():
+    correct_a_date("9999-12-31")
+
+
+def read_through_holders(pause_s):
+    """The view is slow to sum only so that a small commit keeps it behind for a while. The reader's node is no holder."""
+    slow = " + ".join(f"ascii(md5(repeat(id || '{i}', 300)))" for i in range(60))
+    with Cluster("--query-nodes", 3) as cluster, ThreadPoolExecutor() as pool:
+        db, nodes = cluster.connect(), cluster.nodes("query")
+        db.execute("CREATE TABLE t (id INT PRIMARY KEY, g INT, x INT)")
+        db.execute(f"CREATE MATERIALIZED VIEW v AS SELECT g, sum(x), sum({slow}) AS slow FROM t GROUP BY 1")
+
+        def holders():
+            names = outcome(db, "SELECT node FROM silt.metrics WHERE name ~ 'rollup_(builds|copies)_total' AND value > 0")
+            return [node for node in nodes if (node["name"],) in names]
+
+        until(lambda: len(holders()) == 2, what="two holders")
+        held = holders()
+        reader = cluster.connect(next(i for i, node in enumerate(nodes) if node not in held))
+        until_ready(reader)
+        reader.execute("SET silt.distribute = never")
+        db.execute("INSERT INTO t SELECT i, i % 4, 1 FROM generate_series(1, 900000) i")
+        began, answer = time.monotonic(), pool.submit(outcome, reader, "SELECT sum(x) FROM t")
+        while not happens(answer.done, 8) and time.monotonic() < began + 90:
+            for number in [signal.SIGSTOP, signal.SIGCONT] if pause_s else []:
+                for node in held:
+                    cluster.signal(node, number)
+                time.sleep(pause_s)
+        took = time.monotonic() - began
+        assert answer.result() == [(900_000,)]
+        assert took < 16, f"one aggregate waited {took:.0f} s for one rollup"
+
+
+@case
+def a_reader_waits_ten_seconds_for_all_holders_together():
+    """A-235"""
+    read_through_holders(0.8)
+
+
+@case
+def a_reader_waits_ten_seconds_for_all_holders_together_control():
+    read_through_holders(0)

@@ -92,7 +92,8 @@ fn operand_types<'a>(expr: &'a Expr, schema: &DFSchema) -> Vec<(&'a Expr, PgType
             let (whens, thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter().map(|(when, then)| (&**when, &**then)).unzip();
             let results = as_peers(thens.into_iter().chain(case.else_expr.as_deref()), schema);
-            [as_peers(case.expr.as_deref().into_iter().chain(whens), schema), results].concat()
+            let tested = |when| as_peers(case.expr.as_deref().into_iter().chain([when]), schema);
+            whens.into_iter().flat_map(tested).chain(results).collect()
         }
         _ => Vec::new(),
     }

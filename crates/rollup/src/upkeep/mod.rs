@@ -35,9 +35,8 @@ use crate::pages::CellPages;
 use crate::summing::CellRecipe;
 use crate::versions::RollupVersions;
 
-/// A holder gives up before this, so a call that lasts longer has probably been lost. It is then made again, with the second limit.
-const FIRST_SLICE_TIMEOUT: Duration = MAX_PATIENCE.saturating_add(Duration::from_secs(2));
-const SLICE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A holder gives up before this, so a call that lasts longer has probably been lost.
+const SLICE_TIMEOUT: Duration = MAX_PATIENCE.saturating_add(Duration::from_secs(2));
 /// Without the cells at hand, each condition of a slice is taken to leave this fraction of them.
 const CONDITION_DIVISOR: u64 = 16;
 const READS_PER_SAMPLE: u64 = 17;
@@ -146,7 +145,8 @@ impl Upkeep {
     pub async fn slice(&self, table: TableAt, request: &SliceRequest) -> Result<Option<Vec<RecordBatch>>> {
         let found = match self.cells_at(&table, request).await? {
             Some(cells) => Some((self.checked(cells.slice(request).await)?, self.sampled_visits(&cells, request))),
-            None => self.slice_elsewhere(table, request).await?,
+            // Each holder that is asked would begin a wait of its own.
+            None => timeout(SLICE_TIMEOUT, self.slice_elsewhere(table, request)).await.unwrap_or(Ok(None))?,
         };
         let Some((batches, cells_visited)) = found else { return Ok(None) };
         let cells_returned = batches.iter().map(|batch| batch.num_rows() as u64).sum();
@@ -178,9 +178,7 @@ impl Upkeep {
             holders.iter().filter(|holder| fleet.answers(holder)).map(|holder| (holder, CallPatience::UntilSilent));
         let tries = eager.chain(holders.iter().map(|holder| (holder, CallPatience::UntilLost))).collect_vec();
         for (holder, patience) in tries {
-            let limit = if patience == CallPatience::UntilSilent { FIRST_SLICE_TIMEOUT } else { SLICE_TIMEOUT };
-            let Ok(reply) = timeout(limit, fleet.call(holder, &read, patience, SLICE_TIMEOUT)).await else { continue };
-            match reply {
+            match fleet.call(holder, &read, patience, SLICE_TIMEOUT).await {
                 Ok(SliceReply::Run { run, cells_visited }) => {
                     let layout = &self.recipe.layout;
                     // Its memory counts as the query's.

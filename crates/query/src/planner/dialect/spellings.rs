@@ -498,9 +498,10 @@ fn two_comparisons(subject: &Expr, low: &mut Expr, high: &mut Expr, negated: boo
 fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) -> Result<Option<Expr>> {
     let is_in = *op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
     let list = match uncast_varchars(array).unwrap_or(array) {
-        // A quoted element takes its type from the other elements, and not from what they are compared with.
+        // A quoted time takes its type from the other elements, and not from what they are compared with.
         Expr::Array(ast::Array { elem, .. })
-            if elem.iter().any(|it| string_in(it).is_some()) && elem.iter().any(|it| literal(it).is_none()) =>
+            if elem.iter().any(|it| string_in(it).is_some_and(|text| text.contains(':')))
+                && elem.iter().any(|it| literal(it).is_none()) =>
         {
             return containers::quantified(left, op, array, is_all).map(Some);
         }
