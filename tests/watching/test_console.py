@@ -5,6 +5,7 @@ import http.client
 import json
 import pathlib
 import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -85,6 +86,70 @@ class OpenCluster(unittest.TestCase):
         until(lambda: outcome(self.admin, count, [ENDLESS]) == [(1,)])
         self.browser.click("//button[.='Stop']")
         until(lambda: outcome(self.admin, count, [ENDLESS]) == [(0,)])
+
+    def test_the_editor_says_which_writes_were_saved(self):
+        self.admin.execute("CREATE TABLE pets (n INT)")
+        one, two = "INSERT INTO pets VALUES (1)", "INSERT INTO pets VALUES (2), (2)"
+        for sql, said, saved in [
+            (f"{two}; SELECT 1/0", ["Rolled back: 2 rows."], 0),
+            (f"BEGIN; {one}", ["Rolled back: 1 row."], 0),
+            (f"BEGIN; {one}; COMMIT; {two}; SELECT 1/0", ["Done: 1 row.", "Rolled back: 2 rows."], 1),
+            (f"BEGIN; {one}; ROLLBACK; {two}", ["Rolled back: 1 row.", "Done: 2 rows."], 3),
+            (f"BEGIN; {one}; SAVEPOINT s; {two}; ROLLBACK TO s; COMMIT", ["may have been rolled back: 2 rows."], 4),
+            (f"{one}; SELECT * FROM generate_series(1, 100000000)", ["may have been rolled back: 1 row."], 4),
+        ]:
+            run(self.browser, sql)
+            for words in said:
+                self.browser.expect("[aria-label=Result]", words)
+            self.assertEqual(outcome(self.admin, "SELECT count(*) FROM pets"), [(saved,)], sql)
+
+    def test_a_chart_has_the_numbers_of_its_grid(self):
+        run(self.browser, "VALUES ('a', 9007199254740993), ('b', -9007199254740993), ('c', 0.0004)")
+        for words in "9007199254740993", "0.0004":
+            self.browser.expect("[aria-label=Chart] .bars", words)
+        starts = self.browser.script("return [...document.querySelectorAll('.bars div')].map(it => it.style.marginLeft)")
+        self.assertEqual(starts, ["50%", "0%", "50%"])
+        run(self.browser, "VALUES (DATE '2027-01-01', 'east', 1), (DATE '2027-01-01', 'west', 9)")
+        self.browser.expect("[aria-label=Result]", "west")
+        self.assertIsNone(self.browser.script("return document.querySelector('[aria-label=Chart]')"))
+
+    def test_a_reload_keeps_the_role(self):
+        self.admin.execute("CREATE USER bob")
+        browser = self.enterContext(Browser())
+        browser.open(f"http://{self.address}/#login")
+        browser.fill("//input[@name='user']", "bob")
+        browser.click("//form/button")
+        browser.click("//nav/a[.='SQL']")
+        browser.send("/refresh")
+        browser.expect("header", "Log out bob")
+
+    def test_a_picture_is_marked_as_old_while_its_node_is_silent(self):
+        self.browser.expect("[aria-label=Nodes]", "leader")
+        node = self.cluster.nodes("query")[0]
+        self.cluster.signal(node, signal.SIGSTOP)
+        try:
+            self.browser.expect("[aria-label=Nodes] .stale", "leader")
+            self.browser.expect("[aria-label=Nodes]", "out of date")
+        finally:
+            self.cluster.signal(node, signal.SIGCONT)
+        until(lambda: not self.browser.text(".stale") and all(it["state"] == "up" for it in self.cluster.nodes()), 120)
+
+    def test_cancel_spares_a_later_query_of_the_same_session(self):
+        later = ENDLESS.replace("7", "8")
+        active = "FROM pg_stat_activity WHERE state = 'active' AND query = %s"
+        with self.cluster.connect(1, options="-c statement_timeout=200s") as victim, ThreadPoolExecutor(1) as pool:
+            first, second = pool.submit(outcome, victim, ENDLESS), pool.submit(outcome, victim, later)
+            self.browser.click("//nav/a[.='Queries']")
+            self.browser.expect("[aria-label=Running]", ENDLESS)
+            # A selection freezes the list.
+            self.browser.script("getSelection().selectAllChildren(document.querySelector('[aria-label=Running] tbody'))")
+            outcome(self.admin, f"SELECT pg_cancel_backend(pid) {active}", [ENDLESS])
+            self.assertEqual(first.result(60), "57014")
+            until(lambda: outcome(self.admin, f"SELECT count(*) {active}", [later]) == [(1,)])
+            self.browser.click(f"//tr[td='{ENDLESS}']//button[.='Cancel']")
+            self.browser.expect("[aria-label=Running]", "already ended")
+            self.assertEqual(outcome(self.admin, f"SELECT pg_cancel_backend(pid) {active}", [later]), [(True,)])
+            self.assertEqual(second.result(60), "57014")
 
     def test_the_page_of_another_site_can_neither_read_it_nor_act_through_it(self):
         script = json.dumps({"user": "silt", "password": "", "sql": "CREATE ROLE stranger"})

@@ -30,13 +30,15 @@ export function lineChart(labels, { isTime = true, unit = "" } = {}) {
   return [box, (values) => plot.setData(values)];
 }
 
-/** A bar for each label and value. */
+/** A bar for each label and value, which goes left from zero if it is negative. The value is printed as the server spelled it. */
 export function barChart(rows) {
-  const most = Math.max(...rows.map(([, value]) => Math.abs(value))) || 1;
+  const values = rows.map(([, value]) => Number(value));
+  const least = Math.min(0, ...values);
+  const share = (length) => `${(100 * length) / (Math.max(0, ...values) - least || 1)}%`;
   const cells = rows.flatMap(([label, value]) => {
     const bar = element("div");
-    bar.style.width = `${(100 * Math.abs(value)) / most}%`;
-    return [element("span", {}, label ?? "NULL"), bar, element("span", { className: "number" }, value === null ? "NULL" : Number(value).toLocaleString("en"))];
+    Object.assign(bar.style, { marginLeft: share(Math.min(0, value) - least), width: share(Math.abs(value)) });
+    return [element("span", {}, label ?? "NULL"), bar, element("span", { className: "number" }, value ?? "NULL")];
   });
   return element("div", { className: "bars" }, cells);
 }

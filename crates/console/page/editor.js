@@ -5,6 +5,7 @@ import { element, grid, isNumberColumn, note } from "./elements.js";
 import { errorText, runScript } from "./server.js";
 
 const MAX_BARS = 50;
+const FATES = { saved: "Done", undone: "Rolled back", unknown: "Ran, but may have been rolled back" };
 const EXAMPLE = "SELECT name, live_rows FROM silt.tables ORDER BY 2 DESC LIMIT 10;";
 
 /** In seconds. It is NaN for anything but a date or a timestamp. */
@@ -24,6 +25,8 @@ function chartOf({ columns, rows }) {
   if (!isTime && !isNumberColumn(rows, 0)) return null;
   const x = ([first]) => (isTime ? timeOf(first) : Number(first));
   const sorted = rows.filter(([first]) => first !== null).sort((a, b) => x(a) - x(b));
+  // A line has one value at each place.
+  if (new Set(sorted.map(x)).size < sorted.length) return null;
   const [chart, setValues] = lineChart(measures.map((place) => columns[place]), { isTime });
   setValues([sorted.map(x), ...measures.map((place) => sorted.map((row) => (row[place] === null ? null : Number(row[place]))))]);
   return chart;
@@ -32,10 +35,11 @@ function chartOf({ columns, rows }) {
 function panelsOf(result) {
   const panel = (title, width, ...content) => element("section", { className: `panel ${width}`, ariaLabel: title }, content);
   const count = (rows) => `${rows.toLocaleString("en")} ${rows === 1 ? "row" : "rows"}`;
-  if (!result.columns.length) return [panel("Result", "", note(result.count ? `Done: ${count(result.count)}.` : "Done."))];
+  const fate = FATES[result.fate];
+  if (!result.columns.length) return [panel("Result", "", note(result.count ? `${fate}: ${count(result.count)}.` : `${fate}.`))];
   const chart = chartOf(result);
   const width = chart && result.columns.length <= 5 ? "half" : "";
-  const table = panel("Result", width, grid(result, "NULL"), note(count(result.rows.length)));
+  const table = panel("Result", width, grid(result, "NULL"), note(count(result.rows.length) + (result.fate === "saved" ? "" : ` · ${fate}`)));
   return chart ? [table, panel("Chart", width, chart)] : [table];
 }
 

@@ -56,8 +56,9 @@ export function livePanel(title, width, draw) {
       show(body, await draw());
       problem.textContent = "";
     } catch (error) {
-      problem.textContent = error.message;
+      problem.textContent = error.message + (body.firstChild ? "\nWhat is shown below is out of date." : "");
     }
+    body.className = problem.textContent ? "stale" : "";
     // Each failure is a row in the history of queries, so a role that lacks the right does not ask again.
     dueAt = problem.textContent.includes("(42501)") ? Infinity : performance.now() + REFRESH_MS;
     isDrawing = false;

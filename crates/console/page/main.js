@@ -19,6 +19,7 @@ function showView() {
 
 async function enter(user, password) {
   await logIn(user, password);
+  sessionStorage.user = user;
   nav.replaceChildren(...Object.keys(VIEWS).map((name) => element("a", { href: `#${name.toLowerCase()}` }, name)));
   main.replaceChildren(...Object.values(VIEWS).map((panels) => element("div", {}, panels())));
   logOut.textContent = `Log out ${user}`;
@@ -37,6 +38,7 @@ logOut.onclick = () => {
 };
 addEventListener("hashchange", showView);
 
-// An open cluster lets `silt` in without a password.
+// An open cluster lets a role in without a password. A reload keeps the role.
+form.user.value = sessionStorage.user ?? "silt";
 if (location.hash === "#login") form.hidden = false;
-else enter("silt", "").catch(() => (form.hidden = false));
+else enter(form.user.value, "").catch(() => (form.hidden = false));

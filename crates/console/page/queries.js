@@ -4,7 +4,7 @@ import { button, element, gridOrNone, livePanel } from "./elements.js";
 import { query } from "./server.js";
 
 const RUNNING = `
-  SELECT pid, node, role, application_name AS application, state,
+  SELECT state_changed_at, pid, node, role, application_name AS application, state,
          round(greatest(0, extract(epoch FROM now() - state_changed_at)), 1) AS seconds, query
   FROM silt.sessions WHERE state <> 'idle' AND (application_name <> 'silt console' OR state_changed_at < now() - INTERVAL '1 second')
   ORDER BY state_changed_at LIMIT 200`;
@@ -19,11 +19,18 @@ const RECORDED = {
   "Latest changes to the catalog": recorded("command", "ddl", "started_at"),
 };
 
+/** The list may be old, so the session must still be doing what it was shown to do. */
+async function signal(verb, since, pid) {
+  const shown = `pid = ${Number(pid)} AND state_changed_at = '${since}'`;
+  const { rows } = await query(`SELECT pg_${verb}_backend(pid) FROM silt.sessions WHERE ${shown}`);
+  if (!rows.length) throw new Error("That statement has already ended, so nothing was done.");
+}
+
 async function running() {
   const { columns, rows } = await query(RUNNING);
-  const signal = (label, pid) => button(label, () => query(`SELECT pg_${label.toLowerCase()}_backend(${Number(pid)})`));
-  const buttons = ([pid]) => element("div", { className: "row" }, signal("Cancel", pid), signal("Terminate", pid));
-  return gridOrNone({ columns: ["", ...columns], rows: rows.map((row) => [buttons(row), ...row]) });
+  const buttons = (since, pid) =>
+    element("div", { className: "row" }, ["Cancel", "Terminate"].map((label) => button(label, () => signal(label.toLowerCase(), since, pid))));
+  return gridOrNone({ columns: ["", ...columns.slice(1)], rows: rows.map(([since, ...row]) => [buttons(since, row[0]), ...row]) });
 }
 
 export const queries = () => [

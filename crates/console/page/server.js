@@ -1,5 +1,7 @@
 // Requests to the node. The password is kept only in this module, and so goes with the page.
 
+const QUERY_TIMEOUT_MS = 15_000;
+
 let login = { user: "silt", password: "" };
 
 export async function post(path, body, signal) {
@@ -16,7 +18,9 @@ export const errorText = ({ code, message, hint }) => `${message} (${code})${hin
 
 /** The columns and rows of one query. Each value is text, or null. */
 export async function query(sql) {
-  const { results, error } = await runScript(sql);
+  const { results, error } = await runScript(sql, AbortSignal.timeout(QUERY_TIMEOUT_MS)).catch((error) => {
+    throw error.name === "TimeoutError" ? new Error("The node does not answer.") : error;
+  });
   if (error) throw new Error(errorText(error));
   return results[0];
 }

@@ -6,11 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use bytes::BytesMut;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio_postgres::{AsyncMessage, Client, Config, NoTls, SimpleQueryMessage};
+use tokio_util::io::InspectReader;
 
+use crate::fates::{self, Fate};
 use crate::visitor::{ConsoleVisitor, SqlConnector};
 
 const MAX_ROWS: usize = 10_000;
@@ -18,6 +21,8 @@ const MAX_VALUES: usize = 100_000;
 /// Of all that the server sends. A single row may be far larger, so the stream itself ends here.
 const MAX_REPLY_BYTES: u64 = 2 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
+/// After these errors, a commit may have happened.
+const IN_DOUBT: [&str; 3] = ["40003", "08006", "57P01"];
 
 #[derive(Deserialize)]
 pub(crate) struct ConsoleScript {
@@ -41,6 +46,7 @@ struct ScriptResult {
     rows: Vec<Vec<Option<String>>>,
     /// The count in its command tag, once it has ended.
     count: Option<u64>,
+    fate: Fate,
 }
 
 #[derive(Serialize)]
@@ -76,15 +82,26 @@ pub(crate) async fn answer(
     connect(theirs, &visitor);
     let (input, output) = tokio::io::split(ours);
     let (mut input, mut answer) = (input.take(MAX_REPLY_BYTES), ScriptAnswer::default());
-    match script.run(tokio::io::join(&mut input, output), &visitor, &mut answer).await {
+    let mut replies = BytesMut::new();
+    let copied = InspectReader::new(&mut input, |bytes| replies.extend_from_slice(bytes));
+    match script.run(tokio::io::join(copied, output), &visitor, &mut answer).await {
         Ok(()) => {}
         Err(_) if input.limit() == 0 => answer.is_cut = true,
         Err(error) => answer.error = Some(error.into()),
     }
+    let has_failed_cleanly = answer.error.as_ref().is_some_and(|error| !IN_DOUBT.contains(&&*error.code));
+    let fates = fates::of_statements(replies, has_failed_cleanly && !script.may_commit_early());
+    answer.results.iter_mut().zip(fates).for_each(|(result, fate)| result.fate = fate);
     Json(answer)
 }
 
 impl ConsoleScript {
+    /// As its last statement, either of these commits what came before, and may then fail.
+    fn may_commit_early(&self) -> bool {
+        let mut words = self.sql.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+        words.any(|word| word.eq_ignore_ascii_case("checkpoint") || word.eq_ignore_ascii_case("discard"))
+    }
+
     async fn run(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
