@@ -50,7 +50,7 @@ fn expected(cluster: &Cluster) -> Contents {
 
 async fn assert_contents(client: &Client, expected: &Contents) {
     // The build of version 12 sent a `CHAR(n)` without its padding, as a cast to text does.
-    let cast = if expected.contains_key("retyped_tail") { "" } else { "::text" };
+    let cast = if expected.contains_key("retyped_folded") { "" } else { "::text" };
     for (relation, expected) in expected {
         let columns = format!(
             "SELECT quote_ident(attname) || CASE WHEN atttypid = 'bpchar'::regtype THEN '{cast}' ELSE '' END \
@@ -105,7 +105,7 @@ async fn write(client: &Client, expected: &mut Contents) {
 }
 
 /// Uses the sequences, defaults and long keys that `catalog` made under this suffix, and leaves the rows as they were.
-async fn use_catalog(client: &Client, suffix: &str, key_length: usize) {
+async fn use_catalog(client: &Client, suffix: &str, key_length: usize, enforces_checks: bool) {
     let run = async |sql: &str| rows_with_retry(client, &sql.replace('$', suffix)).await;
     run("INSERT INTO orders_$ (amount) VALUES (99)").await;
     let defaults = "SELECT id > 3, ticket > 102, note, due > now() FROM orders_$ WHERE amount = 99";
@@ -113,9 +113,14 @@ async fn use_catalog(client: &Client, suffix: &str, key_length: usize) {
     run("DELETE FROM orders_$ WHERE amount = 99").await;
 
     let constraints = "SELECT kind, enforced FROM silt.constraints WHERE table_name = 'keyless_$' ORDER BY 1";
-    assert_eq!(run(constraints).await, ["CHECK|f", "FOREIGN KEY|f"]);
-    run("INSERT INTO keyless_$ VALUES (-1)").await;
-    run("DELETE FROM keyless_$ WHERE id = -1").await;
+    if enforces_checks {
+        assert_eq!(run(constraints).await, ["CHECK|t", "FOREIGN KEY|f"]);
+        assert_eq!(error_code(client, &format!("INSERT INTO keyless_{suffix} VALUES (-1)")).await, "23514");
+    } else {
+        assert_eq!(run(constraints).await, ["CHECK|f", "FOREIGN KEY|f"]);
+        run("INSERT INTO keyless_$ VALUES (-1)").await;
+        run("DELETE FROM keyless_$ WHERE id = -1").await;
+    }
 
     run("UPDATE long_$ SET n = n + 10").await;
     run("INSERT INTO long_$ (k, n) VALUES ('new', 0)").await;
@@ -158,7 +163,8 @@ async fn older_data_is_read_written_and_folded() {
         write(&client, &mut expected).await;
         // The archive of version 1 is older than roles and sequences.
         for suffix in expected.keys().filter_map(|relation| relation.strip_prefix("orders_")) {
-            use_catalog(&client, suffix, if is_since_12 { 8001 } else { 20001 }).await;
+            use_catalog(&client, suffix, if is_since_12 { 8001 } else { 20001 }, expected.contains_key("prices_tail"))
+                .await;
             if is_since_12 {
                 use_padded_keys(&client, suffix).await;
             }

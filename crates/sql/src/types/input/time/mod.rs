@@ -110,8 +110,7 @@ pub fn dropped_part(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -> Op
         ColumnType::Time => spelled::time_of_day(input).ok()?,
         _ => moment(ty, input, session_zone.date_order).ok()?,
     };
-    // A date may be too remote to be a timestamp.
-    let local = check_timestamp(days.saturating_mul(DAY_MICROS).saturating_add(micros)).unwrap_or(0);
+    let local = days * DAY_MICROS + micros;
     let is_skipped = |zone: &TimeZone| zone.to_local(zone.from_local(local)) != local;
     const SKIPPED: &str = "a time that its zone skips, and";
     match (ty, &zone) {
