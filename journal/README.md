@@ -22,6 +22,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Enforcing `CHECK`, and refusing foreign keys](check-constraints.md)
 - [Following PostgreSQL](following-postgresql.md): one commit for the copy, and what the stream does not tell
 - [Copies that mend](copies-that-mend.md): hidden tables, what DDL may have done, and where a password is kept
+- [Proving a mirror](proving-a-mirror.md): a witness for PostgreSQL's history, and a look before every commit
 - [Following MySQL](following-mysql.md): GTIDs in one number, and DDL that is not parsed
 - [Following Kafka](following-kafka.md): offsets in the log, and what partitions and repeats do to large values
 - [The speed of sources](speed-of-sources.md): against pg_recvlogical, and 800 at once

@@ -1,6 +1,6 @@
 //! A copy of PostgreSQL's tables. It reads them by ranges of their pages, in the snapshot of a new slot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use futures::FutureExt;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -10,7 +10,7 @@ use silt_log::ddl::SourceEvent;
 
 use crate::changes::MirrorRows;
 use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableToCopy};
-use crate::follow::catch_up;
+use crate::follow::{CopyPoint, catch_up, stamp_copy};
 use crate::install::install;
 use crate::look::look;
 use crate::postgres::connection::OriginConnection;
@@ -29,11 +29,15 @@ pub(crate) async fn copy(
     timeline: String,
 ) -> Result<(), SourceSetback> {
     let mut reader = OriginConnection::for_sql(&run.address()?).await?;
+    run.enlist(&mut reader).await?;
     publish(run, &mut reader).await?;
     let snapshot = run.slots().create(&mut exporter, run.source.slot.is_some()).await?;
+    let stamp = stamp_copy(run, &mut reader).await?;
     import(&mut reader, &snapshot).await?;
+    let described = describe(&mut reader, &run.names(), &run.source.publication).await?;
+    let point = CopyPoint { position: snapshot.position, stamp, tables: described.clone() };
     let mut tables = Vec::new();
-    for (place, found) in describe(&mut reader, &run.names(), &run.source.publication).await?.into_iter().enumerate() {
+    for (place, found) in described.into_iter().enumerate() {
         if is_followed(&run.source.tables[place]) {
             continue;
         }
@@ -46,7 +50,7 @@ pub(crate) async fn copy(
     drop(exporter);
 
     let slot = run.source.slot.clone().unwrap_or_else(|| SourceSlot { name: run.slots().own(), timeline });
-    install(run, rows, slot, snapshot.position, |run| catch_up(run, snapshot.position).boxed()).boxed().await
+    install(run, rows, slot, snapshot.position, |run| catch_up(run, point).boxed()).boxed().await
 }
 
 fn is_followed(table: &MirroredTable) -> bool {
@@ -55,7 +59,7 @@ fn is_followed(table: &MirroredTable) -> bool {
 
 /// Publishes the tables to copy. Any other that has gone stale joins them now, and not after a copy that it would spoil.
 async fn publish(run: &mut SourceRun, origin: &mut OriginConnection) -> Result<()> {
-    let found = look(run, origin, None).await?.tables;
+    let found = look(run, origin).await?.tables;
     // Publishing a table that has lost its key would make its own updates fail.
     if let Some(unusable) = found.iter().find(|found| !found.obstacles.is_empty()) {
         return Err(cannot_follow(unusable.obstacles.join("; ")));
@@ -140,7 +144,18 @@ impl RangeReader for OriginConnection {
     }
 
     async fn finish(mut self) -> Result<()> {
-        self.execute("COMMIT").await
+        commit_unless_relabelled(&mut self).await
+    }
+}
+
+/// An enum's value is spelled by its present label, whatever the snapshot has.
+async fn commit_unless_relabelled(origin: &mut OriginConnection) -> Result<()> {
+    let labels = "SELECT oid, xmin FROM pg_enum";
+    let old = BTreeMap::from_iter(origin.query(labels).await?.into_iter().map(|[oid, writer]| (oid, writer)));
+    let new = origin.query(&format!("COMMIT; {labels}")).await?;
+    match new.iter().all(|[oid, writer]| old.get(oid).is_none_or(|old| old == writer)) {
+        true => Ok(()),
+        false => Err(Error::retry("a label of an enum was renamed after the copy began")),
     }
 }
 

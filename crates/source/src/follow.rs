@@ -1,7 +1,9 @@
 //! Follows a slot. Each commit has all the whole transactions that have arrived since the one before.
 //!
-//! PostgreSQL may forget its log only up to a position that the bucket has. So the slot is never ahead of Silt, even after a
-//! restore, and one that is shows a gap.
+//! - Nothing is committed until the server has shown the [witness](crate::postgres::witness) of the source's position.
+//! - No transaction is committed until a [look](crate::look) has seen it, and the stream has passed the DDL that the look found.
+//! - PostgreSQL may forget its log only up to a position that the bucket has. So the slot is never ahead of Silt, even after a
+//!   restore, and one that is shows a gap.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -15,18 +17,34 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::apply::ChangeApplier;
 use crate::changes::SentChange;
-use crate::look::{CatalogLook, CatalogWatch};
-use crate::postgres::connection::{OriginConnection, position_text};
+use crate::doubts::NotedChange;
+use crate::followed::FollowedTable;
+use crate::look::{self, CatalogWatch};
+use crate::postgres::connection::{OriginConnection, parse_position, position_text};
 use crate::postgres::describe::{FoundTable, quoted_name};
-use crate::postgres::pgoutput::{SentColumns, StreamEvent};
-use crate::postgres::slot;
+use crate::postgres::pgoutput::{SentShape, StreamEvent};
+use crate::postgres::slot::{self, SlotState};
+use crate::postgres::witness::{HistoryWitness, Proof, ProofStep};
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
 use crate::socket::LONGEST_SILENCE;
-use crate::verdict;
 
 const TICK: Duration = Duration::from_secs(1);
 /// How often the position of idle tables is committed, so that the slot moves on.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+/// How often the server's settings and catalog are looked at, even if it sends nothing.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
+/// A commit that is full waits for DDL only if the stream will have passed that within so much of PostgreSQL's log.
+const MAX_AWAITED_BYTES: u64 = 16 << 20;
+
+/// The snapshot of a copy.
+#[derive(Clone)]
+pub(crate) struct CopyPoint {
+    pub position: u64,
+    /// It was written after the snapshot was taken.
+    pub stamp: u64,
+    /// All the source's tables, as the snapshot has them.
+    pub tables: Vec<FoundTable>,
+}
 
 struct SlotFollower<'a> {
     applier: ChangeApplier<'a>,
@@ -34,97 +52,144 @@ struct SlotFollower<'a> {
     watch: CatalogWatch,
     /// By their oids. The changes of any other table are passed over: it is being copied, or has left the source.
     tables: BTreeMap<u32, FollowedTable>,
-    /// The partitioned table that has just been described. The next description is of the partition that has changed.
-    last_root: Option<u32>,
+    /// What the last event described. If a row of another table follows, this is the partition that the row is in.
+    just_described: Option<(u32, SentShape)>,
     /// Where it is to stop.
     goal: u64,
     /// Whether it must leave all its changes to the caller's commit.
     is_held: bool,
-    is_in_transaction: bool,
-    /// PostgreSQL's id for the latest transaction.
+    /// PostgreSQL's id for the transaction that is arriving.
     transaction: Option<u32>,
+    /// Where that one's commit begins, and its digest.
+    arriving: (u64, u64),
     /// Every transaction before this has been received whole, which is all that were committed by that time.
     received: u64,
     received_at: Option<UnixMillis>,
-    /// Where PostgreSQL's log ended at the last look.
-    known_end: u64,
-    /// Whether a table has been described since the last look. PostgreSQL does that after any DDL.
-    needs_look: bool,
+    /// That of `received`.
+    witness: HistoryWitness,
+    /// It is there until the stream has reached the position at which the source was.
+    proof: Option<Proof>,
+    /// The position by which the stream has passed all the DDL that has been found and not yet followed.
+    awaited: Option<u64>,
+    /// Where PostgreSQL's log ended at some time, until the stream gets there.
+    known_end: Option<(u64, UnixMillis)>,
+    surveyed_at: Instant,
     /// How far PostgreSQL has been told that it may forget its log.
     released: u64,
-}
-
-#[derive(Default)]
-struct FollowedTable {
-    place: usize,
-    /// Whether the rows that come have the columns that the mirror has.
-    is_described: bool,
-    /// Those that have had changes since the last look.
-    changed_partitions: Vec<u32>,
-    /// What a look has found, and the position by which the stream will have passed its DDL.
-    upcoming: Option<(u64, FoundTable)>,
+    /// How far the committed witness lets it, and the one that is being committed.
+    releasable: u64,
+    next_releasable: u64,
 }
 
 pub(crate) async fn follow(run: &mut SourceRun, mut stream: OriginConnection) -> Result<Infallible, SourceSetback> {
     let followed = Vec::from_iter(run.source.tables.iter().map(|table| table.origin.oid));
     run.slots().publish(&mut stream, &[], &followed).await?;
-    SlotFollower::start(run, stream, u64::MAX).await?.reach_goal().await?;
+    let mut follower = SlotFollower::start(run, stream, u64::MAX, 0).await?;
+    let outcome = follower.reach_goal(&[]).await;
+    follower.applier.conclude(outcome).await?;
     Err(Error::internal("PostgreSQL's log has no more positions").into())
 }
 
-/// Follows the tables that are not being copied up to `goal`. Returns the open transaction, which has the last of their changes.
-pub(crate) async fn catch_up(run: &mut SourceRun, goal: u64) -> Result<Transaction, SourceSetback> {
-    if run.source.tables.iter().all(|table| table.state != MirrorState::Following) {
-        return Ok(run.begin().await?);
-    }
-    let stream = OriginConnection::for_replication(&run.address()?).await?;
-    SlotFollower::start(run, stream, goal).await?.reach_goal().boxed().await
+fn follows_any(run: &SourceRun) -> bool {
+    run.source.tables.iter().any(|table| table.state == MirrorState::Following)
 }
 
-fn is_sent_as(table: &OriginTable, columns: &SentColumns, key: Option<&[usize]>) -> bool {
-    let known = table.columns.iter().map(|it| (&it.name, it.type_oid, it.type_modifier));
-    let known_key = (0..table.columns.len()).filter(|&index| table.columns[index].key_place.is_some());
-    known.eq(columns.iter().map(|(name, ty, modifier)| (name, *ty, *modifier)))
-        && key.is_none_or(|key| known_key.eq(key.iter().copied()))
+/// Writes the stamp of a copy whose snapshot has just been taken.
+pub(crate) async fn stamp_copy(run: &SourceRun, origin: &mut OriginConnection) -> Result<u64, SourceSetback> {
+    let witness = HistoryWitness::read(&run.committed_witness().await?, run.position);
+    if follows_any(run) && run.slots().last_stamp(origin).await? < witness.stamp {
+        return Err(other_history(run));
+    }
+    Ok(run.slots().stamp(origin).await?.number)
+}
+
+/// Follows the tables that are not being copied up to `goal`. Returns the open transaction, which has the last of their changes.
+pub(crate) async fn catch_up(run: &mut SourceRun, goal: CopyPoint) -> Result<Transaction, SourceSetback> {
+    let (transaction, stamp);
+    if !follows_any(run) {
+        transaction = run.begin().await?;
+        stamp = goal.stamp;
+    } else {
+        let stream = OriginConnection::for_replication(&run.address()?).await?;
+        let mut follower = SlotFollower::start(run, stream, goal.position, goal.stamp).boxed().await?;
+        let outcome = follower.reach_goal(&goal.tables).boxed().await;
+        stamp = follower.witness.stamp;
+        transaction = follower.applier.conclude(outcome).await?;
+    }
+    run.witness = HistoryWitness::stamped(goal.position, stamp).offsets();
+    Ok(transaction)
+}
+
+fn other_history(run: &SourceRun) -> SourceSetback {
+    let why = "the server no longer has the history that was followed, or its publication has been made anew".into();
+    SourceSetback::Stale(StaleTables { places: Vec::from_iter(0..run.source.tables.len()), why })
 }
 
 impl<'a> SlotFollower<'a> {
-    async fn start(run: &'a mut SourceRun, mut stream: OriginConnection, goal: u64) -> Result<Self> {
+    /// The server must have the `stamp`, and that of the source's witness.
+    async fn start(
+        run: &'a mut SourceRun,
+        mut stream: OriginConnection,
+        goal: u64,
+        stamp: u64,
+    ) -> Result<Self, SourceSetback> {
         let name = &run.source.slot.as_ref().expect("a source that follows has a slot").name;
         let mut side = OriginConnection::for_sql(&run.address()?).await?;
-        run.slots().stream(&mut stream, name, run.position).await?;
-        // Only now is the slot held, so that nobody else can move it.
-        if let Some(flaw) = slot::flaw_of(&mut side, name, run.position).await? {
-            return Err(Error::retry(flaw));
+        if side.session != stream.session {
+            return Err(Error::retry("two connections to its URL have not found the same server").into());
         }
+        let mut witness = HistoryWitness::read(&run.committed_witness().await?, run.position);
+        witness.stamp = witness.stamp.max(stamp);
+        if run.source.tables.is_empty() {
+            witness = HistoryWitness::stamped(run.position, 0);
+        }
+        if run.slots().last_stamp(&mut side).await? < witness.stamp {
+            return Err(other_history(run));
+        }
+        run.slots().stream(&mut stream, name, witness.since).await?;
+        // Only now is the slot held, so that nobody else can move it.
+        let confirmed = match slot::state_of(&mut side, name, run.position).await? {
+            SlotState::Confirmed(confirmed) => confirmed,
+            SlotState::Flawed(flaw) => return Err(Error::retry(flaw).into()),
+        };
         let followed = run.source.tables.iter().enumerate().filter(|(_, table)| table.state == MirrorState::Following);
         Ok(Self {
             stream,
-            watch: CatalogWatch::new(side),
-            tables: followed
-                .map(|(place, it)| (it.origin.oid, FollowedTable { place, ..FollowedTable::default() }))
-                .collect(),
-            last_root: None,
+            tables: followed.map(|(place, it)| (it.origin.oid, FollowedTable::new(place))).collect(),
+            watch: Box::pin(CatalogWatch::start(run, side)).await?,
+            just_described: None,
             goal,
             is_held: run.source.tables.iter().any(|table| table.state == MirrorState::Stale),
-            is_in_transaction: false,
             transaction: None,
+            arriving: (0, 0),
             received: run.position,
             received_at: None,
-            known_end: u64::MAX,
-            needs_look: false,
-            released: 0,
+            witness,
+            proof: Proof::new(witness, confirmed, run.position),
+            awaited: None,
+            known_end: None,
+            surveyed_at: Instant::now(),
+            released: confirmed,
+            releasable: witness.releasable(run.position),
+            next_releasable: witness.releasable(run.position),
             applier: ChangeApplier::new(run),
         })
     }
 
-    async fn reach_goal(mut self) -> Result<Transaction, SourceSetback> {
-        let outcome = self.keep_following().await;
-        self.applier.conclude(outcome).await
+    /// `at_goal` describes the source's tables there.
+    async fn reach_goal(&mut self, at_goal: &[FoundTable]) -> Result<Transaction, SourceSetback> {
+        self.keep_following().await?;
+        self.look_if_behind().await?;
+        for table in self.tables.values_mut() {
+            at_goal.get(table.place).into_iter().for_each(|found| table.reach(&found.table));
+        }
+        Box::pin(self.prepare_commit()).await?;
+        Ok(self.applier.take_settled().await?)
     }
 
-    async fn keep_following(&mut self) -> Result<Transaction, SourceSetback> {
-        self.look_now().await?;
+    async fn keep_following(&mut self) -> Result<(), SourceSetback> {
+        self.judge()?;
+        Box::pin(self.survey()).await?;
         let (mut tick, mut heard) = (Instant::now(), Instant::now());
         // A busy stream may never pause between two transactions, so a commit that is due waits for the next such place.
         let mut is_due = false;
@@ -134,16 +199,16 @@ impl<'a> SlotFollower<'a> {
                 let bytes = body.0.len();
                 self.take(StreamEvent::read(body)?, bytes).await?;
                 if self.received >= self.goal {
-                    self.prepare_commit().await?;
-                    return Ok(self.applier.take_settled().await?);
+                    return Ok(());
                 }
                 if (is_due || self.applier.is_full) && self.can_commit() {
                     self.commit().await?;
                     is_due = false;
                 }
             }
-            let next_commit = self.applier.last_commit + self.applier.run.node.commit_interval();
-            let is_waiting = self.applier.has_open() && !self.applier.is_committing() && !self.is_held;
+            let next_commit = self.watch.delay(self.applier.last_commit + self.applier.run.node.commit_interval());
+            let has_news = self.applier.has_open() || self.awaited.is_some();
+            let is_waiting = has_news && !self.applier.is_committing() && !self.is_held;
             is_due = is_waiting && next_commit <= Instant::now();
             if is_due && self.can_commit() {
                 self.commit().await?;
@@ -151,7 +216,7 @@ impl<'a> SlotFollower<'a> {
                 continue;
             }
             if tick <= Instant::now() {
-                self.tick().await?;
+                Box::pin(self.tick()).await?;
                 tick = Instant::now() + TICK;
                 continue;
             }
@@ -171,23 +236,43 @@ impl<'a> SlotFollower<'a> {
         }
     }
 
+    /// Whether the event is of the history that Silt already has.
+    fn is_repeated(&mut self, event: &StreamEvent) -> Result<bool, SourceSetback> {
+        match self.proof.as_mut().map(|proof| proof.take(event)) {
+            Some(ProofStep::Refuted) => return Err(other_history(self.applier.run)),
+            Some(ProofStep::Proved) => self.proof = None,
+            Some(ProofStep::Repeated) | None => {}
+        }
+        Ok(self.proof.is_some())
+    }
+
     async fn take(&mut self, event: StreamEvent, bytes: usize) -> Result<(), SourceSetback> {
+        let is_repeated = self.is_repeated(&event)?;
+        let just_described = self.just_described.take();
         match event {
             StreamEvent::Keepalive { position, wants_reply } => {
-                if !self.is_in_transaction {
+                self.just_described = just_described;
+                if self.transaction.is_none() && !is_repeated {
                     self.received = self.received.max(position);
-                    if position >= self.known_end {
-                        self.note_caught_up();
-                    }
+                    self.note_caught_up();
                 }
                 if wants_reply {
                     self.stream.send_status(self.received, 0, false).await?;
                 }
             }
+            // It is not sent again for the rows after the witness.
+            StreamEvent::Relation { oid, shape } => {
+                if let Some(table) = self.tables.get_mut(&oid) {
+                    table.describe(shape.clone());
+                }
+                self.just_described = Some((oid, shape));
+            }
+            _ if is_repeated => {}
             StreamEvent::Begin { position, .. } if position >= self.goal => self.received = self.goal,
-            StreamEvent::Begin { transaction, .. } => {
-                self.is_in_transaction = true;
+            StreamEvent::Begin { position, transaction, digest } => {
                 self.transaction = Some(transaction);
+                self.arriving = (position, digest);
+                self.watch.note_sent(transaction);
             }
             StreamEvent::Commit { position, .. } if position <= self.received => {
                 return Err(
@@ -195,25 +280,27 @@ impl<'a> SlotFollower<'a> {
                 );
             }
             StreamEvent::Commit { position, at } => {
-                self.is_in_transaction = false;
+                let (since, digest) = self.arriving;
+                self.witness = HistoryWitness { since, transaction: Some(digest), ..self.witness };
+                self.transaction = None;
                 self.received = position;
                 self.received_at = Some(at);
             }
-            StreamEvent::Relation { oid, columns, key } => {
-                Box::pin(self.take_description(oid, &columns, key.as_deref())).await?
-            }
-            StreamEvent::Row { oid, old, new } => {
-                self.last_root = None;
-                match self.tables.get(&oid) {
-                    Some(table) if table.is_described => {
-                        self.applier.change(table.place, SentChange::new(old, new), bytes).await?
-                    }
-                    Some(table) => return Err(self.stale(vec![(table.place, "has rows that lack its latest columns")])),
-                    None => {}
+            StreamEvent::Row { oid, old, new, is_insert } => {
+                let partition = just_described.filter(|(described, _)| *described != oid);
+                if let Some(own) = partition.as_ref().and_then(|(oid, _)| self.tables.get(oid)) {
+                    return Err(self.stale(vec![(own.place, "has been a partition of another table")]));
                 }
+                let Some(&FollowedTable { place, is_checked, .. }) = self.tables.get(&oid) else { return Ok(()) };
+                if !is_checked {
+                    Box::pin(self.check_shape(oid)).await?;
+                }
+                let change = NotedChange { old: old.as_ref(), new: new.as_ref(), is_insert };
+                let transaction = self.transaction.unwrap_or_default();
+                self.with_table(oid, |table, known, _| table.note_change(known, &change, partition, transaction))?;
+                self.applier.change(place, SentChange::new(old, new), bytes).await?;
             }
             StreamEvent::Truncate(oids) => {
-                self.last_root = None;
                 for table in oids.iter().filter_map(|oid| self.tables.get(oid)) {
                     Box::pin(self.applier.truncate(table.place)).await?;
                 }
@@ -224,39 +311,34 @@ impl<'a> SlotFollower<'a> {
     }
 
     fn note_caught_up(&mut self) {
-        self.received_at = Some(self.applier.run.now());
+        let Some((_, at)) = self.known_end.take_if(|(end, _)| *end <= self.received) else { return };
+        self.received_at = self.received_at.max(Some(at));
         if !self.applier.has_open() && !self.applier.is_committing() && !self.is_held {
             self.applier.run.note_current(self.received_at);
         }
     }
 
-    async fn take_description(
+    /// Calls `step` with a followed table, its mirror's description and the latest look's. An error makes the table stale.
+    fn with_table<T>(
         &mut self,
         oid: u32,
-        columns: &SentColumns,
-        key: Option<&[usize]>,
-    ) -> Result<(), SourceSetback> {
-        let Some(place) = self.tables.get(&oid).map(|table| table.place) else {
-            if let Some(root) = self.last_root.take().and_then(|root| self.tables.get_mut(&root)) {
-                root.changed_partitions.push(oid);
-            }
-            return Ok(());
-        };
-        let is_known = is_sent_as(self.known(place), columns, key);
-        if !is_known {
-            self.look_now().await?;
+        step: impl FnOnce(&mut FollowedTable, &OriginTable, &FoundTable) -> Result<T, &'static str>,
+    ) -> Result<T, SourceSetback> {
+        let table = self.tables.get_mut(&oid).expect("the table is followed");
+        let place = table.place;
+        let outcome = step(table, &self.applier.run.source.tables[place].origin, &self.watch.latest.tables[place]);
+        outcome.map_err(|why| self.stale(vec![(place, why)]))
+    }
+
+    /// Gives a mirror the shape in which its rows are sent.
+    async fn check_shape(&mut self, oid: u32) -> Result<(), SourceSetback> {
+        let place = self.tables[&oid].place;
+        if !self.tables[&oid].is_sent_as(self.known(place)) {
+            self.look_if_behind().await?;
+            let found = self.with_table(oid, |table, known, _| table.sent_shape(known))?;
+            self.applier.describe(vec![(place, found)]).await?;
         }
-        self.needs_look = true;
-        self.last_root = (self.known(place).file == 0).then_some(oid);
-        let table = self.tables.get_mut(&oid).expect("it has just been found");
-        table.is_described = true;
-        match table.upcoming.take_if(|(_, found)| !is_known && is_sent_as(&found.table, columns, key)) {
-            Some((_, found)) => Ok(self.applier.describe(vec![(place, found)]).await?),
-            None if is_known => Ok(()),
-            None => {
-                Err(self.stale(vec![(place, "has had its columns changed again before the last change was followed")]))
-            }
-        }
+        self.with_table(oid, FollowedTable::accept)
     }
 
     fn known(&self, place: usize) -> &OriginTable {
@@ -268,97 +350,141 @@ impl<'a> SlotFollower<'a> {
         SourceSetback::Stale(StaleTables { places: tables.into_iter().map(|(place, _)| place).collect(), why })
     }
 
-    async fn look_now(&mut self) -> Result<(), SourceSetback> {
-        let look = Box::pin(self.watch.look_now(self.applier.run, self.transaction)).await?;
-        self.needs_look = false;
-        let mut lost = Vec::new();
-        for table in self.tables.values_mut() {
-            let is_there = |oid| look.tables[table.place].table.partitions.iter().any(|it| it.oid == oid);
-            if !table.changed_partitions.drain(..).all(is_there) {
-                lost.push((table.place, "has had a partition removed"));
-            }
-        }
-        self.judge(look).await?;
-        if lost.is_empty() { Ok(()) } else { Err(self.stale(lost)) }
+    async fn look_if_behind(&mut self) -> Result<(), SourceSetback> {
+        if self.watch.is_behind() { self.look().await } else { Ok(()) }
     }
 
-    async fn judge(&mut self, mut look: CatalogLook) -> Result<(), SourceSetback> {
+    async fn look(&mut self) -> Result<(), SourceSetback> {
+        Box::pin(self.watch.look(self.applier.run)).await?;
+        self.judge()
+    }
+
+    fn judge(&mut self) -> Result<(), SourceSetback> {
         let source = &self.applier.run.source;
         let mut stale = Vec::new();
         for table in self.tables.values_mut() {
-            let (known, found) = (&source.tables[table.place].origin, std::mem::take(&mut look.tables[table.place]));
+            let found = &self.watch.latest.tables[table.place];
             if !found.obstacles.is_empty() {
                 return Err(cannot_follow(found.obstacles.join("; ")).into());
             }
-            if found.table == **known {
-                table.upcoming = None;
-            } else if let Some(why) = verdict::staleness(known, &found, &source.options) {
+            if let Err(why) = table.judge(&source.tables[table.place].origin, found, &source.options) {
                 stale.push((table.place, why));
-            } else if table.upcoming.as_ref().is_none_or(|(_, earlier)| *earlier != found) {
-                table.upcoming = Some((if found.table.columns == known.columns { 0 } else { look.position }, found));
             }
         }
-        if !stale.is_empty() {
-            return Err(self.stale(stale));
-        }
-        self.known_end = look.position;
-        if !source.needs_copy() {
-            Box::pin(self.applier.run.report(SourceState::Running, look.remark)).await?;
+        if stale.is_empty() { Ok(()) } else { Err(self.stale(stale)) }
+    }
+
+    async fn survey(&mut self) -> Result<()> {
+        self.surveyed_at = Instant::now();
+        let run = &mut *self.applier.run;
+        run.check_harmless(&mut self.watch.connection).await?;
+        if !run.source.needs_copy() {
+            let remark = look::remark(run, &mut self.watch.connection).await?;
+            run.report(SourceState::Running, remark).await?;
         }
         Ok(())
     }
 
-    fn can_commit(&self) -> bool {
-        !self.is_in_transaction && !self.is_held
+    /// Makes a stamp the witness. Returns a position that is after all that any look has seen, and that the stream will soon pass.
+    async fn stamp(&mut self) -> Result<u64> {
+        let stamp = Box::pin(self.applier.run.slots().stamp(&mut self.watch.connection)).await?;
+        self.witness = HistoryWitness::stamped(self.received, stamp.number);
+        Ok(stamp.position)
     }
 
-    /// Call it between two of PostgreSQL's transactions.
+    /// Finds out where the stream will have passed the DDL that has been found.
+    async fn await_ddl(&mut self) -> Result<()> {
+        let mut upcoming = self.tables.values().filter_map(|table| table.upcoming.as_ref());
+        let position = if upcoming.any(|it| it.passed_at.is_none()) { self.stamp().await? } else { 0 };
+        let upcoming = self.tables.values_mut().filter_map(|table| table.upcoming.as_mut());
+        self.awaited = upcoming.map(|it| *it.passed_at.get_or_insert(position)).max();
+        Ok(())
+    }
+
+    /// Until the stream has passed DDL, there is no telling which of its transactions came before that, so they are committed together.
+    fn can_commit(&self) -> bool {
+        let is_clear_of = |awaited: u64| {
+            let most_bytes = self.applier.run.node.manager.resources().settings.max_transaction_bytes;
+            let ahead_bytes = awaited.saturating_sub(self.received);
+            ahead_bytes == 0 || (self.applier.is_full && ahead_bytes > MAX_AWAITED_BYTES.min(most_bytes / 4))
+        };
+        self.transaction.is_none() && !self.is_held && self.proof.is_none() && self.awaited.is_none_or(is_clear_of)
+    }
+
+    /// Call it between two of PostgreSQL's transactions, once a look has seen them all.
     async fn prepare_commit(&mut self) -> Result<(), SourceSetback> {
-        if self.needs_look {
-            Box::pin(self.look_now()).await?;
-            self.follow_passed_ddl().await?;
+        let (mut stale, mut changed) = (Vec::new(), Vec::new());
+        let CatalogWatch { connection, latest, .. } = &mut self.watch;
+        for table in self.tables.values_mut() {
+            let place = table.place;
+            let doubts = std::mem::take(&mut table.doubts);
+            let why = doubts.settle(connection, &latest.tables[place], &latest.visibility).await?;
+            stale.extend(why.map(|why| (place, why)));
+            let known = &self.applier.run.source.tables[place].origin;
+            changed.extend(table.shape_at(known, self.received).map(|found| (place, found)));
+        }
+        if !stale.is_empty() {
+            return Err(self.stale(stale));
         }
         // Backpressure can last for longer than PostgreSQL waits for a silent client.
         while timeout(TICK, self.applier.settle()).await.ok().transpose()?.is_none() {
             self.stream.send_status(self.received, 0, false).await?;
         }
+        if !changed.is_empty() {
+            Box::pin(self.applier.describe(changed)).await?;
+        }
         Ok(())
     }
 
+    /// Commits what has been received, unless the look for that finds DDL to wait for.
     async fn commit(&mut self) -> Result<(), SourceSetback> {
-        self.prepare_commit().await?;
+        self.look_if_behind().await?;
+        self.await_ddl().await?;
+        if !self.can_commit() {
+            return Ok(());
+        }
+        Box::pin(self.prepare_commit()).await?;
+        self.awaited = self.awaited.filter(|&awaited| awaited > self.received);
+        self.releasable = std::mem::replace(&mut self.next_releasable, self.witness.releasable(self.received));
+        self.applier.run.witness = self.witness.offsets();
         Ok(Box::pin(self.applier.commit(self.received, self.received_at)).await?)
     }
 
-    /// Follows the DDL that the stream has passed without a row of its table.
-    async fn follow_passed_ddl(&mut self) -> Result<()> {
-        let mut passed = Vec::new();
-        for table in self.tables.values_mut() {
-            if let Some((_, found)) = table.upcoming.take_if(|(position, _)| *position <= self.received) {
-                table.is_described &= found.table.columns == self.applier.run.source.tables[table.place].origin.columns;
-                passed.push((table.place, found));
-            }
-        }
-        if passed.is_empty() { Ok(()) } else { Box::pin(self.applier.describe(passed)).await }
-    }
-
     async fn tick(&mut self) -> Result<(), SourceSetback> {
-        if let Some(look) = self.watch.poll(self.applier.run).await? {
-            self.judge(look).await?;
+        if self.surveyed_at.elapsed() >= SURVEY_INTERVAL {
+            self.look().await?;
+            self.survey().await?;
         }
-        // The columns of a transaction's rows are told before them, so this is safe in the middle of one too.
-        self.follow_passed_ddl().await?;
-        let is_idle = self.applier.last_commit.elapsed() >= IDLE_INTERVAL && !self.applier.is_committing();
-        if is_idle && self.received > self.applier.run.position && self.can_commit() {
-            self.commit().await?;
+        if self.known_end.is_none() {
+            let now = self.applier.run.now();
+            let [end] = self.watch.connection.query_one("SELECT pg_current_wal_flush_lsn()").await?;
+            self.known_end = Some((parse_position(&end)?, now));
         }
-        let run = &*self.applier.run;
-        let saved = run.node.checkpointed(&run.source);
-        if saved > self.released {
-            self.released = saved;
-            self.stream.send_status(self.received, saved, false).await?;
+        if self.proof.is_none() {
+            self.await_ddl().await?;
+            let is_idle = self.applier.last_commit.elapsed() >= IDLE_INTERVAL && !self.applier.is_committing();
+            if is_idle && self.received > self.applier.run.position && self.can_commit() {
+                self.commit().await?;
+            }
+            self.release().await?;
         }
         // A server that is shutting down waits until the last saved position is its own, unless the last status gave none.
         Ok(self.stream.send_status(self.received, 0, true).await?)
+    }
+
+    /// Lets PostgreSQL forget what the bucket has, but for the witness.
+    async fn release(&mut self) -> Result<()> {
+        let saved = self.applier.run.node.checkpointed(&self.applier.run.source);
+        if self.witness.stamp == 0 || self.witness.releasable(self.received) < saved {
+            self.stamp().await?;
+        }
+        if !self.applier.is_committing() {
+            self.releasable = self.next_releasable;
+        }
+        if saved.min(self.releasable) > self.released {
+            self.released = saved.min(self.releasable);
+            self.stream.send_status(self.received, self.released, false).await?;
+        }
+        Ok(())
     }
 }

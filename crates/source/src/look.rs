@@ -1,97 +1,123 @@
 //! A look at PostgreSQL's catalog, for what its stream does not tell. It runs beside the stream, on a connection of its own.
+//!
+//! Any transaction may have had DDL, or have come after some. So none is committed until a look has seen it. One look serves all
+//! that were visible when it began, so a backlog needs few.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
+use silt_core::catalog::OriginTable;
 use silt_core::{Error, Result};
-use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::postgres::connection::{OriginConnection, parse_position};
+use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::{FoundTable, describe};
 use crate::postgres::inspect;
+use crate::postgres::visibility::Visibility;
 use crate::run::SourceRun;
-use crate::socket::LONGEST_SILENCE;
+use crate::socket::{LONGEST_SILENCE, number};
 
-const LOOK_INTERVAL: Duration = Duration::from_secs(4);
+/// A look is followed by a rest of so many times its length, so that a busy source does not keep one of the server's cores busy.
+const REST_RATIO: u32 = 3;
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 pub(crate) struct CatalogLook {
     /// One for each of the source's tables.
     pub tables: Vec<FoundTable>,
-    /// Where PostgreSQL's log ended just afterwards.
-    pub position: u64,
-    pub remark: Option<String>,
+    pub visibility: Visibility,
 }
 
-/// Takes a look every few seconds, without holding up the stream.
 pub(crate) struct CatalogWatch {
-    connection: Arc<Mutex<OriginConnection>>,
-    running: Option<AbortOnDropHandle<Result<CatalogLook>>>,
-    last: Instant,
+    pub connection: OriginConnection,
+    pub latest: CatalogLook,
+    /// The transactions that the stream has sent, and that the latest look did not see.
+    unseen: Vec<u32>,
+    rested_at: Instant,
 }
 
 impl CatalogWatch {
-    pub fn new(connection: OriginConnection) -> Self {
-        Self { connection: Arc::new(Mutex::new(connection)), running: None, last: Instant::now() }
+    pub async fn start(run: &SourceRun, mut connection: OriginConnection) -> Result<Self> {
+        let latest = look(run, &mut connection).await?;
+        Ok(Self { connection, latest, unseen: Vec::new(), rested_at: Instant::now() })
     }
 
-    /// Returns a look that has finished, and begins one that is due.
-    pub async fn poll(&mut self, run: &SourceRun) -> Result<Option<CatalogLook>> {
-        if let Some(finished) = self.running.take_if(|running| running.is_finished()) {
-            return finished.await.map_err(Error::internal)?.map(Some);
+    pub fn note_sent(&mut self, transaction: u32) {
+        if !self.latest.visibility.sees(transaction) {
+            self.unseen.push(transaction);
         }
-        if self.running.is_none() && self.last.elapsed() >= LOOK_INTERVAL {
-            let (run, connection) = (run.clone(), self.connection.clone());
-            let looking = async move { look(&run, &mut *connection.lock().await, None).await };
-            self.running = Some(AbortOnDropHandle::new(tokio::spawn(looking)));
-            self.last = Instant::now();
-        }
-        Ok(None)
     }
 
-    /// A look that is running is discarded, so that no look is older than the one before it.
-    pub async fn look_now(&mut self, run: &SourceRun, after: Option<u32>) -> Result<CatalogLook> {
-        if let Some(running) = self.running.take() {
-            running.await.map_err(Error::internal)??;
-        }
-        self.last = Instant::now();
-        look(run, &mut *self.connection.lock().await, after).await
+    pub fn is_behind(&self) -> bool {
+        !self.unseen.is_empty()
+    }
+
+    /// Puts off a commit that would need a look, until the server has had its rest.
+    pub fn delay(&self, commit_at: Instant) -> Instant {
+        if self.is_behind() { commit_at.max(self.rested_at) } else { commit_at }
+    }
+
+    /// Takes a look that sees every transaction which has been sent.
+    pub async fn look(&mut self, run: &SourceRun) -> Result<()> {
+        let began = Instant::now();
+        self.latest = look_after(run, &mut self.connection, &self.unseen).await?;
+        self.unseen.clear();
+        self.rested_at = Instant::now() + (REST_RATIO * began.elapsed()).min(LONGEST_REST);
+        Ok(())
     }
 }
 
-/// What it finds includes the DDL of the transaction `after`.
-pub(crate) async fn look(run: &SourceRun, origin: &mut OriginConnection, after: Option<u32>) -> Result<CatalogLook> {
-    if let Some(transaction) = after {
-        until_visible(origin, transaction).await?;
-    }
-    run.check_harmless(origin).await?;
-    let names = run.names();
-    origin.execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
-    let tables = describe(origin, &names, &run.source.publication).await?;
-    let all = if run.source.options.is_all_tables { inspect::user_tables(origin).await? } else { Vec::new() };
-    let [position] = origin.query_one("COMMIT; SELECT pg_current_wal_flush_lsn()").await?;
-    let names = BTreeSet::from_iter(names);
-    let remark = all.iter().find(|name| !names.contains(*name)).map(|[schema, name]| {
-        format!(
-            "tables made since CREATE SOURCE, such as {schema}.{name}, are not followed until ALTER SOURCE … ADD TABLE"
-        )
-    });
-    Ok(CatalogLook { tables, position: parse_position(&position)?, remark })
+pub(crate) async fn look(run: &SourceRun, origin: &mut OriginConnection) -> Result<CatalogLook> {
+    look_after(run, origin, &[]).await
 }
 
-/// The stream can have a commit before other sessions see it, above all while that waits for a synchronous standby.
-async fn until_visible(origin: &mut OriginConnection, transaction: u32) -> Result<()> {
-    let sql = format!("SELECT FROM pg_locks WHERE transactionid = '{transaction}' AND mode = 'ExclusiveLock'");
+async fn look_after(run: &SourceRun, origin: &mut OriginConnection, transactions: &[u32]) -> Result<CatalogLook> {
+    let visibility = begin_after(origin, transactions).await?;
+    let mut tables = describe(origin, &run.names(), &run.source.publication).await?;
+    for (known, found) in run.source.tables.iter().zip(&mut tables) {
+        doubt_partitions(origin, &known.origin, found).await?;
+    }
+    origin.execute("COMMIT").await?;
+    Ok(CatalogLook { tables, visibility })
+}
+
+/// The stream can have a commit before other sessions see it, above all while that waits for a synchronous standby. A later commit
+/// that does not wait is then seen first.
+async fn begin_after(origin: &mut OriginConnection, transactions: &[u32]) -> Result<Visibility> {
     let began = Instant::now();
-    while !origin.query::<0>(&sql).await?.is_empty() {
+    loop {
+        let sql = "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SELECT pg_current_snapshot()";
+        let [snapshot] = origin.query_one(sql).await?;
+        let visibility = Visibility::parse(&snapshot)?;
+        let Some(unseen) = transactions.iter().find(|it| !visibility.sees(**it)) else { return Ok(visibility) };
+        origin.execute("ROLLBACK").await?;
         if began.elapsed() > LONGEST_SILENCE / 2 {
             return Err(Error::retry(format!(
-                "PostgreSQL's transaction {transaction} is slow to end; is a synchronous standby away?"
+                "PostgreSQL's transaction {unseen} is slow to end; is a synchronous standby away?"
             )));
         }
         sleep(began.elapsed().min(Duration::from_secs(1))).await;
     }
+}
+
+/// Recovery from a crash loses what tells a new partition from an attached table. Then only an empty one is known to be blank.
+async fn doubt_partitions(origin: &mut OriginConnection, known: &OriginTable, found: &mut FoundTable) -> Result<()> {
+    if known.recovery.is_empty() || known.recovery == found.table.recovery {
+        return Ok(());
+    }
+    let is_new = |oid: &&u32| known.partitions.binary_search_by_key(*oid, |it| it.oid).is_err();
+    let oids = Vec::from_iter(found.blank_partitions.iter().filter(is_new).map(u32::to_string)).join(",");
+    let sql = format!("SELECT oid FROM unnest('{{{oids}}}'::oid[]) AS oid WHERE pg_relation_size(oid) = 0");
+    found.blank_partitions = origin.query(&sql).await?.iter().map(|[oid]| number(oid)).collect::<Result<_>>()?;
     Ok(())
+}
+
+/// What a source for all tables has to say of those that it does not follow.
+pub(crate) async fn remark(run: &SourceRun, origin: &mut OriginConnection) -> Result<Option<String>> {
+    let all = if run.source.options.is_all_tables { inspect::user_tables(origin).await? } else { Vec::new() };
+    let names = BTreeSet::from_iter(run.names());
+    Ok(all.iter().find(|name| !names.contains(*name)).map(|[schema, name]| {
+        format!(
+            "tables made since CREATE SOURCE, such as {schema}.{name}, are not followed until ALTER SOURCE … ADD TABLE"
+        )
+    }))
 }

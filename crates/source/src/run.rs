@@ -31,6 +31,8 @@ pub(crate) struct SourceRun {
     pub position: u64,
     /// Whether a shard has turned out too large for one commit, so that its next copy must be made in pieces.
     pub needs_pieces: bool,
+    /// The numbers by which the server can later show that it has the history that was followed. They are committed with each position.
+    pub witness: Vec<(String, u64)>,
 }
 
 /// Tables that need a new copy, by their places among the source's.
@@ -80,7 +82,13 @@ impl SourceRun {
         if position > self.position {
             let name = self.source.position_name();
             transaction.set_source(SourcePosition { name, sequence: position, previous: Some(self.position) });
+            transaction.workspace().offsets.extend_from_slice(&self.witness);
         }
+    }
+
+    /// That of the committed position. No commit may be in flight.
+    pub async fn committed_witness(&self) -> Result<Vec<(String, u64)>> {
+        self.node.log().offsets(self.claim.task).await
     }
 
     pub async fn add_event(&self, transaction: &mut Transaction, event: SourceEvent) -> Result<()> {
@@ -200,6 +208,14 @@ impl SourceRun {
     pub fn slots(&self) -> RunSlots {
         let restores = self.node.log().latest().catalog.restores();
         RunSlots { publication: self.source.publication.clone(), restores, generation: self.claim.generation }
+    }
+
+    /// Call it before a connection makes or changes anything in PostgreSQL. If the source is dropped after this has found the claim
+    /// good, the connection is ended before the slots and the publication are removed.
+    pub async fn enlist(&self, origin: &mut OriginConnection) -> Result<()> {
+        self.slots().enlist(origin).await?;
+        self.node.log().snapshot().await?.catalog.tasks.check(self.claim)?;
+        self.slots().take_over(origin).await
     }
 
     /// The schema and name in PostgreSQL of each table.

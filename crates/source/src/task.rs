@@ -17,7 +17,7 @@ use crate::follow::follow;
 use crate::node::{AlterTable, SourceNode};
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::inspect::{ServerIdentity, identify};
-use crate::postgres::slot;
+use crate::postgres::slot::{self, SlotState};
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow, is_lasting};
 use crate::{kafka, mysql, rewrite, shards};
 
@@ -42,7 +42,7 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
     drop(catalog);
     let name = source.position_name();
     let position = node.log().sources().await?.iter().find(|(it, _)| *it == name).map_or(0, |(_, position)| *position);
-    let mut run = SourceRun { node, claim, source, position, needs_pieces: false };
+    let mut run = SourceRun { node, claim, source, position, needs_pieces: false, witness: Vec::new() };
     run.progress(|progress| progress.rows_copied = 0);
     run.note_current(run.source.current_at);
     match run.source.state {
@@ -135,12 +135,13 @@ async fn connect(run: &mut SourceRun) -> Result<(OriginConnection, String)> {
     let ServerIdentity { identity, timeline } = identify(&mut origin).await?;
     run.check_identity(&identity)?;
     run.check_harmless(&mut origin).await?;
+    run.enlist(&mut origin).await?;
     if let Some(known) = run.source.slot.clone() {
-        let flaw = match known.timeline == timeline {
-            true => slot::flaw_of(&mut origin, &known.name, run.position).await?,
-            false => Some(format!("the server has moved to timeline {timeline}")),
+        let state = match known.timeline == timeline {
+            true => slot::state_of(&mut origin, &known.name, run.position).await?,
+            false => SlotState::Flawed(format!("the server has moved to timeline {timeline}")),
         };
-        if let Some(flaw) = flaw {
+        if let SlotState::Flawed(flaw) = state {
             run.abandon_slot(&flaw).await?;
         }
     }
@@ -149,11 +150,8 @@ async fn connect(run: &mut SourceRun) -> Result<(OriginConnection, String)> {
 }
 
 async fn clean_up(run: &mut SourceRun, owns_slot: bool) -> Result<()> {
-    let remove = async |run: &SourceRun| {
-        let origin = &mut OriginConnection::for_sql(&run.address()?).await?;
-        run.slots().clear(origin, "").await?;
-        origin.execute(&format!("DROP PUBLICATION IF EXISTS {}", run.source.publication)).await
-    };
+    let remove =
+        async |run: &SourceRun| run.slots().remove(&mut OriginConnection::for_sql(&run.address()?).await?).await;
     let has_slot = owns_slot && run.source.kind() == SourceKind::Postgres && !run.source.is_forced_out;
     let removed = if has_slot { remove(run).await } else { Ok(()) };
     rewrite::settle(run).await?;

@@ -12,7 +12,7 @@
 
 use silt_core::catalog::{OriginColumn, OriginTable, SourceOptions};
 
-use crate::postgres::describe::FoundTable;
+use crate::postgres::describe::{FoundTable, MONEY_LABEL};
 
 /// `TEXT` and `VARCHAR`.
 const TEXT_TYPES: [u32; 2] = [25, 1043];
@@ -30,15 +30,20 @@ pub(crate) fn staleness(known: &OriginTable, found: &FoundTable, options: &Sourc
     } else if known.file != now.file && (known.column_versions != now.column_versions || known.columns != now.columns) {
         "may have been rewritten by ALTER TABLE"
     } else if known.labels != now.labels
-        && known.labels.iter().any(|it| !now.labels.contains(it) && is_of_kept_column(it))
+        && let Some(label) = known.labels.iter().find(|it| !now.labels.contains(it) && is_of_kept_column(it))
     {
-        "has an enum whose labels have been renamed"
+        match label.contains(MONEY_LABEL) {
+            true => "has a column of money, and lc_monetary has changed",
+            false => "has an enum whose labels have been renamed",
+        }
     } else if !known.partitions.iter().all(|it| has(now, it)) {
         "has had a partition removed, emptied or rewritten"
     } else if now.partitions.iter().any(may_have_brought_rows) {
         "has had a partition attached"
     } else if !key_of(known).eq(key_of(now)) {
         "has another key"
+    } else if now.last_column < known.last_column {
+        "has gone back to an earlier state"
     } else if known.columns != now.columns && !can_alter(known, found) {
         "has had its columns changed in a way that its log does not tell"
     } else if options.shard_column.is_some() && changes_old_rows(known, found) {
@@ -46,6 +51,12 @@ pub(crate) fn staleness(known: &OriginTable, found: &FoundTable, options: &Sourc
     } else {
         return None;
     })
+}
+
+/// Whether the table may have been without its key in between. Widening a column replaces the constraint, and `REINDEX` the file.
+pub(crate) fn has_remade_key(known: &OriginTable, now: &OriginTable) -> bool {
+    let (Some(old), Some(new)) = (known.key_version, now.key_version) else { return false };
+    old.oid != new.oid && (old.file != new.file || new.file == 0)
 }
 
 fn key_of(table: &OriginTable) -> impl Iterator<Item = (i16, u16)> {
@@ -65,6 +76,8 @@ fn can_alter(known: &OriginTable, found: &FoundTable) -> bool {
         let takes_a_name = known.columns.iter().any(|old| old.name == new.name && old.number != new.number);
         let has_known_values = match known.columns.iter().find(|old| old.number == new.number) {
             Some(old) => keeps_values(old, new),
+            // A column that has come back has values that were never sent.
+            None if new.number <= known.last_column => false,
             None => !found.unsure_backfills.contains(&new.number) && !dropped.iter().any(|old| is_same_kind(old, new)),
         };
         has_known_values && !takes_a_name

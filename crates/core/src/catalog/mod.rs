@@ -52,9 +52,9 @@ pub use self::rules::Rules;
 pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::shard::{RewriteStage, ShardRewrite};
 pub use self::source::{
-    DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginPartition, OriginTable,
-    OriginTopic, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
-    TopicBackfill,
+    DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginKeyVersion, OriginPartition,
+    OriginTable, OriginTopic, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot,
+    SourceState, TopicBackfill,
 };
 pub use self::tablet::{FoldScope, Job, JobOutput, Split, Tablet};
 use crate::access::Access;

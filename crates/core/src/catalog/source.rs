@@ -123,6 +123,21 @@ pub struct OriginTable {
     pub publication_version: String,
     /// Its name is empty unless the source is Kafka.
     pub topic: OriginTopic,
+    /// Only PostgreSQL's tables have one.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub key_version: Option<OriginKeyVersion>,
+    /// If it is partitioned, this changes whenever its server has recovered from a crash.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub recovery: String,
+}
+
+/// It tells a key from a later one of the same columns.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OriginKeyVersion {
+    /// That of the primary key's constraint, or else of the index.
+    pub oid: u32,
+    /// That of the index, or zero if it is partitioned.
+    pub file: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

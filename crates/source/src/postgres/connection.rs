@@ -33,6 +33,22 @@ const SESSION: [(&str, &str); 16] = [
     ("max_parallel_workers_per_gather", "0"),
 ];
 
+/// Finishes what [`SESSION`] begins, and asks for an [`OriginSession`]. Not every version has these timeouts. `money` has no right
+/// spelling but the server's, which is only kept from changing within the session.
+const FIRST_QUERY: &str = "SELECT pg_postmaster_start_time(), (SELECT stats_reset FROM pg_stat_archiver),
+    set_config('lc_monetary', current_setting('lc_monetary'), false),
+    (SELECT count(set_config(name, '0', false)) FROM unnest('{idle_session_timeout,transaction_timeout}'::text[]) AS name
+        WHERE current_setting(name, true) IS NOT NULL)";
+
+/// It is the same for all connections to one running server.
+#[derive(Default, PartialEq)]
+pub(crate) struct OriginSession {
+    started_at: String,
+    /// It changes whenever the server recovers from a crash, since that resets its statistics, but not at a clean restart.
+    pub recovered_at: String,
+    money_locale: String,
+}
+
 /// What is left to read of one message.
 pub(crate) struct OriginMessage(pub Bytes);
 
@@ -73,6 +89,9 @@ impl OriginMessage {
 
 pub(crate) struct OriginConnection {
     pub socket: OriginSocket,
+    pub session: OriginSession,
+    /// The text of each statement that has been prepared, by the number in its name.
+    prepared: Vec<String>,
 }
 
 impl OriginConnection {
@@ -99,7 +118,11 @@ impl OriginConnection {
             let second = Self::greet(address, socket, has_tls, replication).await;
             second.map_err(|second| if second == error { error } else { second.context(format!("{error}; and then")) })
         };
-        timeout(CONNECT_TIMEOUT, connect).await.map_err(|_| broken("there was no answer in 10 s"))?
+        let mut connection: Self =
+            timeout(CONNECT_TIMEOUT, connect).await.map_err(|_| broken("there was no answer in 10 s"))??;
+        let [started_at, recovered_at, money_locale] = connection.query_one(FIRST_QUERY).await?;
+        connection.session = OriginSession { started_at, recovered_at, money_locale };
+        Ok(connection)
     }
 
     /// Also says whether the server has agreed to TLS.
@@ -120,7 +143,8 @@ impl OriginConnection {
 
     async fn greet(address: &OriginAddress, socket: OriginSocket, has_tls: bool, replication: &str) -> Result<Self> {
         let OriginAddress { user, password, database, .. } = address;
-        let mut connection = Self { socket: if has_tls { socket.encrypt(address).await? } else { socket } };
+        let socket = if has_tls { socket.encrypt(address).await? } else { socket };
+        let mut connection = Self { socket, session: OriginSession::default(), prepared: Vec::new() };
         let parameters = [("user", &**user), ("database", &**database), ("replication", replication)];
         connection.send(|out| frontend::startup_message(parameters.into_iter().chain(SESSION), out)).await?;
         connection.log_in(user, password.as_bytes()).await.map(|()| connection)
@@ -233,6 +257,16 @@ impl OriginConnection {
             rows.push(texts);
         }
         Ok(rows)
+    }
+
+    /// The same for a query that is asked again and again, and costs the server more to plan than to run.
+    pub async fn query_prepared<const COLUMNS: usize>(&mut self, sql: String) -> Result<Vec<[String; COLUMNS]>> {
+        let number = self.prepared.iter().position(|known| *known == sql).unwrap_or(self.prepared.len());
+        if number == self.prepared.len() {
+            self.execute(&format!("PREPARE silt_{number} AS {sql}")).await?;
+            self.prepared.push(sql);
+        }
+        self.query(&format!("EXECUTE silt_{number}")).await
     }
 
     pub async fn query_one<const COLUMNS: usize>(&mut self, sql: &str) -> Result<[String; COLUMNS]> {

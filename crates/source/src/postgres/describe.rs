@@ -4,13 +4,17 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use silt_core::catalog::{OriginColumn, OriginPartition, OriginTable};
+use silt_core::catalog::{OriginColumn, OriginKeyVersion, OriginPartition, OriginTable};
 use silt_core::{ColumnType, Result};
 use silt_sql::types::PgType;
 
 use super::connection::OriginConnection;
 use crate::socket::{malformed, number};
+
+/// The locale that spells a column's `money` is kept among the labels, since a change of it is like a renaming.
+pub(crate) const MONEY_LABEL: &str = "lc_monetary=";
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct FoundTable {
@@ -20,12 +24,21 @@ pub(crate) struct FoundTable {
     pub obstacles: Vec<String>,
     /// Those that hold its rows: itself, or its lowest partitions.
     pub leaves: Vec<FoundLeaf>,
-    /// The partitions that cannot have brought rows with them, nor lost any unseen.
+    /// The partitions that cannot have brought rows with them, nor lost any unseen after the transaction that made them.
     pub blank_partitions: Vec<u32>,
     /// For each column, the text of its value in the rows that are older than it.
     pub backfills: Vec<Option<String>>,
     /// The numbers of the columns for which its partitions do not agree on that.
     pub unsure_backfills: Vec<i16>,
+    /// By the types of the columns that hold them.
+    pub enums: BTreeMap<u32, FoundEnum>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct FoundEnum {
+    pub is_array: bool,
+    /// For each label, the transaction that gave it that name.
+    pub named_by: BTreeMap<Bytes, u32>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -82,6 +95,8 @@ async fn add_relations(
     found: &mut [FoundTable],
 ) -> Result<()> {
     // ATTACH PARTITION updates the rows of a table's own columns. In a table that was born a partition, they are as old as ctid's.
+    // Recovery makes them seem so in any table, even one of a prepared transaction that commits later.
+    let recovered_at = escape_literal(&origin.session.recovered_at);
     let sql = format!(
         "{tree} SELECT place, c.oid, n.nspname, c.relname, c.relfilenode, attached_by, CASE
             WHEN c.relkind NOT IN ('r', 'p') THEN 'is not an ordinary table: leave it out'
@@ -100,13 +115,31 @@ async fn add_relations(
             attached_by IS NOT NULL AND c.relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute a, pg_attribute s
                 WHERE a.attrelid = c.oid AND s.attrelid = c.oid AND s.attnum = -1 AND a.attinhcount > 0 AND a.xmin = s.xmin AND a.cmin = s.cmin),
             (SELECT concat_ws(' ', p.oid, p.xmin, r.oid) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
-                WHERE p.pubname = '{publication}' AND r.prrelid = c.oid)
+                WHERE p.pubname = '{publication}' AND r.prrelid = c.oid),
+            coalesce((SELECT min(oid) FROM pg_constraint WHERE conrelid = c.oid AND conindid = k.indexrelid AND contype = 'p'), k.indexrelid, 0),
+            coalesce((SELECT relfilenode FROM pg_class WHERE oid = k.indexrelid), 0),
+            CASE WHEN c.relkind = 'p' THEN (SELECT {recovered_at} || ' ' || count(*) FROM pg_prepared_xact()
+                WHERE prepared < nullif({recovered_at}, '')::timestamptz) END
         FROM tree JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = c.relnamespace {KEY_OF_C}
         ORDER BY place, attached_by IS NOT NULL, c.oid"
     );
     let mut keys = BTreeMap::new();
-    for [place, oid, schema, name, file, attached_by, of_kind, of_rights, key, is_blank, version] in
-        origin.query(&sql).await?
+    for [
+        place,
+        oid,
+        schema,
+        name,
+        file,
+        attached_by,
+        of_kind,
+        of_rights,
+        key,
+        is_blank,
+        version,
+        constraint,
+        index,
+        recovery,
+    ] in origin.query_prepared(sql).await?
     {
         let found = found.get_mut(number::<usize>(&place)?).ok_or_else(malformed)?;
         let (oid, file) = (number(&oid)?, number(&file)?);
@@ -125,6 +158,8 @@ async fn add_relations(
             found.table.oid = oid;
             found.table.file = file;
             found.table.publication_version = version;
+            found.table.key_version = Some(OriginKeyVersion { oid: number(&constraint)?, file: number(&index)? });
+            found.table.recovery = recovery;
         } else {
             found.table.partitions.push(OriginPartition { oid, file, attached_by: number(&attached_by)? });
         }
@@ -134,6 +169,7 @@ async fn add_relations(
 
 async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [FoundTable]) -> Result<()> {
     // VACUUM FULL updates the row of a column that was added with a default. ALTER … TYPE makes the default anew as well.
+    // Each label is listed with its text, and again with its writer, which shows that it was renamed and given its name back.
     let sql = format!(
         "{tree}, backfills AS (
             SELECT place, attname, min(text) AS text, count(DISTINCT text) > 1 AS is_unsure
@@ -147,13 +183,20 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
             CASE WHEN a.attgenerated <> '' THEN 'is generated, so the log lacks its values'
                 WHEN 'c' IN (b.typtype, e.typtype) THEN 'has a composite type, which can change unseen'
                 WHEN 'd' IN (b.typtype, e.typtype) THEN 'has a domain inside a domain or an array, which is not supported' END,
-            (SELECT string_agg(oid || '=' || md5(enumlabel), ' ' ORDER BY oid) FROM pg_enum WHERE enumtypid IN (b.oid, b.typelem)),
-            f.text, f.is_unsure
+            (SELECT string_agg(format('%s=%s %1$s@%3$s', oid, md5(enumlabel), xmin), ' ' ORDER BY oid) FROM pg_enum WHERE enumtypid = v.oid),
+            f.text, f.is_unsure,
+            CASE WHEN 'e' IN (b.typtype, e.typtype) THEN (SELECT coalesce(json_object_agg(enumlabel, xmin::text::bigint), '{{}}')
+                FROM pg_enum WHERE enumtypid = v.oid) END,
+            e.oid IS NOT NULL,
+            CASE WHEN v.oid = 'money'::regtype THEN (SELECT reset_val FROM pg_settings WHERE name = 'lc_monetary') END
         FROM tree JOIN pg_class c ON c.oid = tree.oid AND attached_by IS NULL {KEY_OF_C}
             JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
             JOIN pg_type t ON t.oid = a.atttypid
             JOIN pg_type b ON b.oid = CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.oid END
             LEFT JOIN pg_type e ON e.oid = b.typelem
+            CROSS JOIN LATERAL (SELECT CASE WHEN coalesce(e.typtype, b.typtype) IN ('r', 'm')
+                THEN (SELECT rngsubtype FROM pg_range WHERE coalesce(e.oid, b.oid) IN (rngtypid, rngmultitypid))
+                ELSE coalesce(e.oid, b.oid) END) v (oid)
             LEFT JOIN backfills f ON f.place = tree.place AND f.attname = a.attname
         ORDER BY tree.place, a.attnum"
     );
@@ -172,7 +215,10 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
         labels,
         backfill,
         is_unsure,
-    ] in origin.query(&sql).await?
+        named_by,
+        is_array,
+        money_locale,
+    ] in origin.query_prepared(sql).await?
     {
         let found = found.get_mut(number::<usize>(&place)?).ok_or_else(malformed)?;
         let table = &mut found.table;
@@ -193,6 +239,14 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
         table.last_column = number(&last)?;
         table.column_versions += &format!("{version} ");
         table.labels.extend(labels.split_whitespace().map(|label| format!("{at} {label}")));
+        if !money_locale.is_empty() {
+            table.labels.push(format!("{at} {MONEY_LABEL}{money_locale}"));
+        }
+        if !named_by.is_empty() {
+            let named_by: BTreeMap<String, u32> = serde_json::from_str(&named_by).map_err(|_| malformed())?;
+            let named_by = named_by.into_iter().map(|(label, namer)| (label.into(), namer)).collect();
+            found.enums.insert(number(&ty)?, FoundEnum { is_array: is_array == "t", named_by });
+        }
         found.backfills.push(backfill.strip_prefix('=').map(str::to_owned));
         found.unsure_backfills.extend((is_unsure == "t").then_some(at));
     }

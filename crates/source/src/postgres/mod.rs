@@ -5,3 +5,5 @@ pub mod describe;
 pub mod inspect;
 pub mod pgoutput;
 pub mod slot;
+pub mod visibility;
+pub mod witness;

@@ -25,8 +25,14 @@ impl SentValue {
 }
 
 pub(crate) type SentRow = Vec<SentValue>;
-/// The name, type and modifier of each.
-pub(crate) type SentColumns = Vec<(String, u32, i32)>;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct SentShape {
+    /// The name, type and modifier of each.
+    pub columns: Vec<(String, u32, i32)>,
+    /// The indexes of the columns by which a row is named, unless it is named by all its values.
+    pub key: Option<Vec<usize>>,
+}
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum StreamEvent {
@@ -39,6 +45,8 @@ pub(crate) enum StreamEvent {
         /// Where the record of its commit begins.
         position: u64,
         transaction: u32,
+        /// Of its id and the microsecond of its commit. It is never zero.
+        digest: u64,
     },
     Commit {
         /// Where that record ends.
@@ -48,15 +56,14 @@ pub(crate) enum StreamEvent {
     /// Describes the rows that follow.
     Relation {
         oid: u32,
-        columns: SentColumns,
-        /// The indexes of the columns by which a row is named, unless it is named by all its values.
-        key: Option<Vec<usize>>,
+        shape: SentShape,
     },
     /// An insert has only `new`, and a delete only `old`. An update may lack `old` if its key is the same.
     Row {
         oid: u32,
         old: Option<SentRow>,
         new: Option<SentRow>,
+        is_insert: bool,
     },
     Truncate(Vec<u32>),
     /// The name of a type, or of the server where a transaction began.
@@ -75,8 +82,8 @@ impl StreamEvent {
         }
         Ok(match body.u8()? {
             b'B' => {
-                let (position, _time) = (body.u64()?, body.u64()?);
-                Self::Begin { position, transaction: body.u32()? }
+                let (position, micros, transaction) = (body.u64()?, body.u64()?, body.u32()?);
+                Self::Begin { position, transaction, digest: (micros ^ u64::from(transaction) << 32).max(1) }
             }
             b'C' => {
                 let (_flags, _start) = (body.u8()?, body.u64()?);
@@ -89,9 +96,9 @@ impl StreamEvent {
                     key.extend((body.u8()? & 1 == 1).then_some(index));
                     columns.push((body.text()?, body.u32()?, body.u32()? as i32));
                 }
-                Self::Relation { oid, columns, key: (identity != b'f').then_some(key) }
+                Self::Relation { oid, shape: SentShape { columns, key: (identity != b'f').then_some(key) } }
             }
-            b'I' | b'U' | b'D' => {
+            kind @ (b'I' | b'U' | b'D') => {
                 let (oid, mut old, mut new) = (body.u32()?, None, None);
                 while !body.0.is_empty() {
                     match body.u8()? {
@@ -100,7 +107,7 @@ impl StreamEvent {
                         _ => return Err(malformed()),
                     }
                 }
-                Self::Row { oid, old, new }
+                Self::Row { oid, old, new, is_insert: kind == b'I' }
             }
             b'T' => {
                 let (count, _options) = (body.u32()?, body.u8()?);
@@ -135,7 +142,7 @@ mod tests {
     fn a_row_that_is_cut_short_and_an_unknown_event_are_errors() {
         let insert = b"I\0\0\0\x07N\0\x03t\0\0\0\x02hiun";
         let new = Some(vec![SentValue::Text("hi".into()), SentValue::Unchanged, SentValue::Null]);
-        assert_eq!(read(insert), Ok(StreamEvent::Row { oid: 7, old: None, new }));
+        assert_eq!(read(insert), Ok(StreamEvent::Row { oid: 7, old: None, new, is_insert: true }));
         assert!((6..insert.len()).all(|length| read(&insert[..length]).is_err()));
         assert!(read(b"S\0\0\0\x07\x01").is_err());
     }

@@ -2,11 +2,15 @@
 //!
 //! The log refuses the commits of a run that has been superseded, but PostgreSQL would still obey it. So a slot is named for the run
 //! that made it, and a run never touches a later one's.
+//!
+//! A cluster that is restored in place goes on with the old one's slot, and the old one's log may not know of it. So the comment on the
+//! publication says after how many restores its owner came, and an earlier cluster leaves both alone. It also has the last stamp.
 
 use std::time::Duration;
 
-use silt_core::Result;
 use silt_core::catalog::OriginTable;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
 
 use super::connection::{OriginConnection, parse_position, position_text};
 use super::describe::quoted_name;
@@ -26,7 +30,112 @@ pub(crate) struct ExportedSnapshot {
     pub position: u64,
 }
 
+/// A write to the server's own catalog. A server that has it has all that was committed before it.
+pub(crate) struct Stamp {
+    /// Each is greater than all before it, even those that a restore has undone, since it follows the server's clock.
+    pub number: u64,
+    /// It is after every commit that was visible before, and has been flushed.
+    pub position: u64,
+}
+
+/// What the comment on a publication says.
+#[derive(Default)]
+struct PublicationNote {
+    restores: u32,
+    stamp: u64,
+}
+
+pub(crate) enum SlotState {
+    /// It can give all that follows this, which is not after the position that was asked for.
+    Confirmed(u64),
+    /// Why it cannot. PostgreSQL would skip a gap without a word.
+    Flawed(String),
+}
+
 impl RunSlots {
+    /// There is none if there is no publication.
+    async fn note(&self, origin: &mut OriginConnection) -> Result<Option<PublicationNote>> {
+        let sql = format!(
+            "SELECT note[1], note[2] FROM pg_publication,
+                regexp_match(coalesce(obj_description(oid, 'pg_publication'), ''), 'restores ([0-9]+), stamp ([0-9]+)') AS note
+            WHERE pubname = '{}'",
+            self.publication
+        );
+        Ok(origin.query(&sql).await?.pop().map(|[restores, stamp]| PublicationNote {
+            restores: restores.parse().unwrap_or(0),
+            stamp: stamp.parse().unwrap_or(0),
+        }))
+    }
+
+    /// The same, but it fails if a later cluster has written it.
+    async fn own_note(&self, origin: &mut OriginConnection) -> Result<Option<PublicationNote>> {
+        match self.note(origin).await? {
+            Some(note) if note.restores > self.restores => Err(Error::invalid(
+                SqlState::DATA_EXCEPTION,
+                "a cluster that was restored from this one has taken over its slot, so this one needs DROP SOURCE and a new source",
+            )),
+            note => Ok(note),
+        }
+    }
+
+    fn comment(&self, stamp: u64) -> String {
+        let Self { publication, restores, .. } = self;
+        format!(
+            "COMMENT ON PUBLICATION {publication} IS 'Silt relies on this comment: restores {restores}, stamp {stamp}'"
+        )
+    }
+
+    /// Shuts out the clusters that this one was restored from.
+    pub async fn take_over(&self, origin: &mut OriginConnection) -> Result<()> {
+        match self.own_note(origin).await? {
+            Some(note) if note.restores < self.restores => origin.execute(&self.comment(note.stamp)).await,
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn last_stamp(&self, origin: &mut OriginConnection) -> Result<u64> {
+        Ok(self.own_note(origin).await?.unwrap_or_default().stamp)
+    }
+
+    /// A stamp vouches for all those before it, so the server must have shown the last one, unless every table is to be copied.
+    pub async fn stamp(&self, origin: &mut OriginConnection) -> Result<Stamp> {
+        let [now_micros] = origin.query_one("SELECT (extract(epoch FROM now()) * 1e6)::bigint").await?;
+        let number = self.last_stamp(origin).await?.saturating_add(1).max(number(&now_micros)?);
+        let comment = self.comment(number);
+        let sql = format!(
+            "BEGIN; SET LOCAL synchronous_commit = local; {comment}; SELECT pg_current_wal_insert_lsn(); COMMIT"
+        );
+        let [position] = origin.query_one(&sql).await?;
+        Ok(Stamp { number, position: parse_position(&position)? })
+    }
+
+    /// The key of the advisory lock that the source's connections share.
+    fn lock_key(&self) -> String {
+        format!("('x' || left(md5('{}'), 15))::bit(60)::bigint", self.publication)
+    }
+
+    /// Marks a connection as one that [`Self::remove`] must end.
+    pub async fn enlist(&self, origin: &mut OriginConnection) -> Result<()> {
+        origin.execute(&format!("SELECT pg_advisory_lock_shared({})", self.lock_key())).await
+    }
+
+    /// Removes the slots and the publication, unless a later cluster has taken them over.
+    pub async fn remove(&self, origin: &mut OriginConnection) -> Result<()> {
+        if self.note(origin).await?.is_some_and(|note| note.restores > self.restores) {
+            return Ok(());
+        }
+        let sql = format!(
+            "SELECT pg_terminate_backend(pid, 5000) FROM pg_locks
+            WHERE locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = {}",
+            self.lock_key()
+        );
+        if origin.query(&sql).await?.iter().any(|[has_ended]| has_ended != "t") {
+            return Err(Error::retry("one of its connections is slow to end"));
+        }
+        self.clear(origin, "").await?;
+        origin.execute(&format!("DROP PUBLICATION IF EXISTS {}", self.publication)).await
+    }
+
     pub fn own(&self) -> String {
         format!("{}_{}_{}", self.publication, self.restores, self.generation)
     }
@@ -86,12 +195,11 @@ impl RunSlots {
     }
 }
 
-/// Why the slot cannot give all that follows `position`, if it cannot. PostgreSQL would skip a gap without a word.
-pub(crate) async fn flaw_of(origin: &mut OriginConnection, slot: &str, position: u64) -> Result<Option<String>> {
+pub(crate) async fn state_of(origin: &mut OriginConnection, slot: &str, position: u64) -> Result<SlotState> {
     let sql = format!(
         "SELECT wal_status, confirmed_flush_lsn, pg_current_wal_lsn() FROM pg_replication_slots WHERE slot_name = '{slot}'"
     );
-    Ok(Some(match origin.query(&sql).await?.pop() {
+    Ok(SlotState::Flawed(match origin.query(&sql).await?.pop() {
         None => format!("its slot {slot} is gone"),
         Some([status, _, _]) if status == "lost" => {
             format!("its slot {slot} is lost, having fallen behind by max_slot_wal_keep_size")
@@ -102,6 +210,6 @@ pub(crate) async fn flaw_of(origin: &mut OriginConnection, slot: &str, position:
         Some([_, _, end]) if parse_position(&end)? < position => {
             format!("the server has gone back, and its log ends at {end}")
         }
-        Some(_) => return Ok(None),
+        Some([_, confirmed, _]) => return parse_position(&confirmed).map(SlotState::Confirmed),
     }))
 }

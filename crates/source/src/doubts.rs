@@ -1,0 +1,152 @@
+//! DDL that two descriptions of a table do not show, because its object came after the first. The rows that were sent do show it.
+//!
+//! ```text
+//! between two looks                                      what gives it away
+//! a partition is made, filled and dropped                rows came from a partition that the look lacks
+//! one transaction makes, fills and truncates one         its first row is gone, though the stream has not changed it
+//! a label is added, used and renamed                     a row has a label that the look lacks, or that was named later
+//! ```
+
+use std::collections::{BTreeMap, HashMap};
+
+use bytes::Bytes;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use silt_core::Result;
+use silt_core::catalog::OriginTable;
+use silt_sql::types::input::array_items;
+
+use crate::postgres::connection::OriginConnection;
+use crate::postgres::describe::FoundTable;
+use crate::postgres::pgoutput::{SentRow, SentValue};
+use crate::postgres::visibility::Visibility;
+
+/// A partition's first row is looked for in so many of its pages.
+const FIRST_PAGES: u32 = 1024;
+
+/// What the uncommitted rows of one table rely on.
+#[derive(Default)]
+pub(crate) struct Doubts {
+    /// By its column's type and its text, each label with the oldest transaction that has used it.
+    labels: BTreeMap<(u32, Bytes), u32>,
+    first_rows: Vec<FirstRow>,
+    /// The places of those that no later transaction has changed, by their keys.
+    untouched: HashMap<Vec<Bytes>, usize>,
+}
+
+/// The first change to a partition since it was described. The stream does not say which partition the later ones are of.
+struct FirstRow {
+    partition: u32,
+    transaction: u32,
+    has_outlived_transaction: bool,
+}
+
+fn key_of(table: &OriginTable, row: &SentRow) -> Vec<Bytes> {
+    let values = table.columns.iter().zip(row).filter(|(column, _)| column.key_place.is_some());
+    values.map(|(_, value)| if let SentValue::Text(text) = value { text.clone() } else { Bytes::new() }).collect()
+}
+
+impl Doubts {
+    pub fn note_label(&mut self, ty: u32, label: Bytes, transaction: u32) {
+        let oldest = self.labels.entry((ty, label)).or_insert(transaction);
+        if (transaction.wrapping_sub(*oldest) as i32) < 0 {
+            *oldest = transaction;
+        }
+    }
+
+    pub fn note_labels(&mut self, ty: u32, array: &[u8], transaction: u32) {
+        let array = String::from_utf8_lossy(array);
+        let flattened = |_| {
+            let items = array.split_once('{').unwrap_or_default().1.replace(['{', '}'], "");
+            array_items(&format!("{{{items}}}"))
+        };
+        for label in array_items(&array).or_else(flattened).into_iter().flatten().flatten() {
+            self.note_label(ty, label.into(), transaction);
+        }
+    }
+
+    /// `partition` is the one that was described just before this change, if any was.
+    pub fn note_change(
+        &mut self,
+        table: &OriginTable,
+        change: &NotedChange<'_>,
+        partition: Option<u32>,
+        transaction: u32,
+    ) {
+        if !self.untouched.is_empty()
+            && let Some(key) = change.old.or(change.new).map(|row| key_of(table, row))
+            && let Some(at) = self.untouched.remove(&key)
+            && !change.is_insert
+        {
+            if self.first_rows[at].transaction != transaction {
+                self.first_rows[at].has_outlived_transaction = true;
+            } else if change.new.is_some_and(|row| key_of(table, row) == key) {
+                self.untouched.insert(key, at);
+            }
+        }
+        if let Some(partition) = partition
+            && !self.first_rows.iter().any(|it| it.partition == partition)
+        {
+            self.untouched.extend(change.new.map(|row| (key_of(table, row), self.first_rows.len())));
+            self.first_rows.push(FirstRow { partition, transaction, has_outlived_transaction: false });
+        }
+    }
+
+    /// Why the table needs a new copy, if it does. The look that `found` it must see all the transactions that were noted.
+    pub async fn settle(
+        self,
+        origin: &mut OriginConnection,
+        found: &FoundTable,
+        visibility: &Visibility,
+    ) -> Result<Option<&'static str>> {
+        for ((ty, label), &transaction) in &self.labels {
+            let Some(labels) = found.enums.get(ty).map(|it| &it.named_by) else { continue };
+            if labels.get(label).is_none_or(|&namer| visibility.is_since(namer, transaction)) {
+                return Ok(Some("has an enum whose labels have been renamed"));
+            }
+        }
+        let keys: BTreeMap<_, _> = self.untouched.into_iter().map(|(key, at)| (at, key)).collect();
+        for (at, row) in self.first_rows.iter().enumerate() {
+            let Ok(place) = found.table.partitions.binary_search_by_key(&row.partition, |it| it.oid) else {
+                return Ok(Some("has had a partition removed"));
+            };
+            // Only the transaction that makes a partition can empty it and leave it the same file.
+            let maker = found.table.partitions[place].attached_by;
+            if row.has_outlived_transaction || !visibility.is_since(maker, row.transaction) {
+                continue;
+            }
+            match keys.get(&at) {
+                Some(key) if row.is_there(origin, found, key, maker).await? => {}
+                _ => return Ok(Some("has a new partition that may have been emptied")),
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub(crate) struct NotedChange<'a> {
+    pub old: Option<&'a SentRow>,
+    pub new: Option<&'a SentRow>,
+    pub is_insert: bool,
+}
+
+impl FirstRow {
+    async fn is_there(
+        &self,
+        origin: &mut OriginConnection,
+        found: &FoundTable,
+        key: &[Bytes],
+        maker: u32,
+    ) -> Result<bool> {
+        let Some(leaf) = found.leaves.iter().find(|leaf| leaf.oid == self.partition) else { return Ok(false) };
+        let mut sql = format!(
+            "SELECT FROM ONLY {} WHERE ctid < '({FIRST_PAGES},0)' AND xmin::text IN ('{}', '{maker}')",
+            leaf.quoted_name, self.transaction
+        );
+        // The operators of an extension's type are not on the search path, so the values are compared as the stream spells them.
+        for (column, text) in found.table.columns.iter().filter(|column| column.key_place.is_some()).zip(key) {
+            let text = escape_literal(&String::from_utf8_lossy(text));
+            sql += &format!(" AND format('%s', {}) = {text}", escape_identifier(&column.name));
+        }
+        Ok(!origin.query::<0>(&format!("{sql} LIMIT 1")).await?.is_empty())
+    }
+}
