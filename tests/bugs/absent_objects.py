@@ -75,7 +75,7 @@ def nothing_is_dropped_for_a_file_that_is_gone_before_the_next_checkpoint():
         old &= files()
         for key in new:
             store.s3.delete_object(Bucket="silt", Key=key)
-        store.hook = None
+        swallow_first_file(store)  # Or the log would make it again.
         assert not happens(lambda: not old & files(), 30), "the file that it replaced has been deleted"
         total = disks.answer(cluster, "SELECT sum(id) FROM t")
         assert total in ["XX001", [(500500,)]], f"the table gives {total}"

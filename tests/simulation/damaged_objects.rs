@@ -47,7 +47,7 @@ async fn table_with_every_kind_of_object(cluster: &Cluster) -> Table {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Lost {
     Index,
-    /// The replicas meet it while they replay the log, and not in the checkpoint.
+    /// The replicas meet it while they replay the log, and not in the checkpoint. It is cut short, since an absent one is made again.
     IndexSinceTheCheckpoint,
     Bitmap,
     Pack,
@@ -94,6 +94,9 @@ async fn lose(lost: Lost, is_put_back: bool) {
     other.write(&cluster, &upserts(0..10)).await;
     let bytes = store.get(&object).await.unwrap();
     store.delete(std::slice::from_ref(&object)).await.unwrap();
+    if lost == Lost::IndexSinceTheCheckpoint {
+        store.put(&object, bytes.slice(..1)).await.unwrap();
+    }
     restart_on_new_disks(&mut cluster).await;
 
     sleep(Duration::from_secs(100)).await;
@@ -105,6 +108,7 @@ async fn lose(lost: Lost, is_put_back: bool) {
     assert!(error.kind == ErrorKind::Corrupt && error.message.contains(object.as_str()), "{error:?}");
 
     if is_put_back {
+        store.delete(std::slice::from_ref(&object)).await.unwrap();
         store.put(&object, bytes).await.unwrap();
         sleep(Duration::from_secs(60)).await;
         table.check(&cluster).await;
@@ -113,6 +117,25 @@ async fn lose(lost: Lost, is_put_back: bool) {
     }
     assert_comes_to_rest(&cluster).await;
     other.check(&cluster).await;
+}
+
+#[test]
+fn all_that_jobs_have_written_since_the_checkpoint_is_made_again() {
+    simulate(async {
+        let mut cluster = Cluster::start(0, settings()).await;
+        let table = table_with_every_kind_of_object(&cluster).await;
+        let (file, store) = (only_file(&cluster).await, cluster.client.store.clone());
+        assert_eq!(cluster.snapshot().await.catalog.checkpoint, None);
+        let lost = Vec::from_iter(file.objects().cloned());
+        let read_all = async || futures::future::try_join_all(lost.iter().map(|name| store.get(name))).await.unwrap();
+        let before = read_all().await;
+        store.delete(&lost).await.unwrap();
+        restart_on_new_disks(&mut cluster).await;
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(read_all().await, before);
+        table.check(&cluster).await;
+        assert_comes_to_rest(&cluster).await;
+    });
 }
 
 #[test]

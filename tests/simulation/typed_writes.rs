@@ -40,8 +40,14 @@ impl Database {
         let database = Self { cluster, engine, transactions };
 
         let schema = Schema::new(&[("k", ColumnType::BigInt), ("n", ColumnType::SmallInt), ("s", ColumnType::Text)], 1);
-        let create =
-            Ddl::CreateTable { name: "t".into(), schema, tablets: None, if_not_exists: false, alias: Ddl::alias(0) };
+        let create = Ddl::CreateTable {
+            name: "t".into(),
+            schema,
+            tablets: None,
+            if_not_exists: false,
+            alias: Ddl::alias(0),
+            is_from_the_past: false,
+        };
         let mut transaction = database.begin();
         assert!(silt_statements::apply_ddl(&mut transaction, create).await.unwrap());
         transaction.commit().await.unwrap();
@@ -191,7 +197,14 @@ fn the_typed_api_needs_the_same_privileges_as_sql() {
 
 fn create_table(name: RelationName) -> Ddl {
     let schema = Schema::new(&[("k", ColumnType::BigInt)], 1);
-    Ddl::CreateTable { name, schema, tablets: None, if_not_exists: false, alias: Ddl::alias(0) }
+    Ddl::CreateTable {
+        name,
+        schema,
+        tablets: None,
+        if_not_exists: false,
+        alias: Ddl::alias(0),
+        is_from_the_past: false,
+    }
 }
 
 /// Replaces `t` with a new table that has only this key.

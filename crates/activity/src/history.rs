@@ -190,8 +190,11 @@ impl HistoryWriter {
             let mut schema = Schema::new(&COLUMNS, 1);
             schema.order_by = schema.column_named("started_at").map(|column| column.id).into_iter().collect();
             let (name, alias) = (name.clone(), Ddl::alias(0));
-            apply_ddl(&mut creation, Ddl::CreateTable { name, schema, tablets: None, if_not_exists: true, alias })
-                .await?;
+            apply_ddl(
+                &mut creation,
+                Ddl::CreateTable { name, schema, tablets: None, if_not_exists: true, alias, is_from_the_past: false },
+            )
+            .await?;
             creation.commit().await?;
         }
         let mut transaction = begin();

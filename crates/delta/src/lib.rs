@@ -18,5 +18,5 @@ pub use self::messages::{
     ChangeStamp, ChunkView, DeadRowsPart, Fetched, JobInput, Location, Marker, PartDeaths, TabletChanges, TabletStats,
     TabletView, Want,
 };
-pub use self::node::{DeltaNode, FOREGROUND_THREADS, LogFeed};
+pub use self::node::{DeltaNode, FOREGROUND_THREADS, LogFeed, Replay, ReplayedJob};
 pub use self::settings::DeltaSettings;

@@ -88,16 +88,16 @@ impl Fence {
     /// Confirms a checkpoint that is to follow `last`. What that one needed too is not looked for: the log could not bring it back,
     /// and one damaged table must not keep the log from being truncated.
     ///
-    /// Nor must one whose new file is lost. So that holds the log back only until room in it `is_urgent`.
+    /// Nor are the `excused` files, which are lost and whose rows the log never had.
     pub async fn confirm_checkpoint(
         &self,
         checkpoint: Checkpoint,
         last: Option<&Checkpoint>,
-        is_urgent: bool,
+        excused: &BTreeSet<ObjectName>,
     ) -> Result<Confirmed<Checkpoint>> {
         let manifest = Manifest::read(&self.store, &checkpoint).await?;
         let is_own = |name: &ObjectName| name.publisher() == Some(Publisher::Checkpoint { lsn: checkpoint.lsn });
-        let mut files = BTreeSet::from_iter(manifest.state.catalog.file_objects());
+        let mut files = BTreeSet::from_iter(manifest.state.catalog.file_objects().filter(|it| !excused.contains(it)));
         if let Some(last) = last {
             for name in self.log.catalog_at(last.lsn).await?.file_objects() {
                 files.remove(name);
@@ -106,21 +106,13 @@ impl Fence {
         let own = BTreeSet::from_iter(manifest.packs().filter(|name| is_own(name)).chain([&checkpoint.manifest]));
         let (shown, patience) = (std::slice::from_ref(&checkpoint.manifest), self.settings.reply_timeout);
         // Its own objects come first, so a file is named only if they are all there.
-        match first_missing(self, &Vec::from_iter(own.into_iter().chain(files).cloned())).await? {
-            Some(name) if is_urgent && !is_own(&name) => {
-                tracing::warn!(
-                    "the object store does not have {name}, but the log needs room and no longer waits for it"
-                );
-            }
-            Some(name) => {
-                // If that is because some node has another store, it is named instead.
-                witness::ask_for_objections(self, Role::Delta, shown, patience, patience).await?;
-                return Err(Error::retry(format!(
-                    "the object store does not have {name}, so the log is not truncated. If this goes on, see \"A damaged object\" in \
+        if let Some(name) = first_missing(self, &Vec::from_iter(own.into_iter().chain(files).cloned())).await? {
+            // If that is because some node has another store, it is named instead.
+            witness::ask_for_objections(self, Role::Delta, shown, patience, patience).await?;
+            return Err(Error::retry(format!(
+                "the object store does not have {name}, so the log is not truncated. If this goes on, see \"A damaged object\" in \
                  docs/deploy.md"
-                )));
-            }
-            None => {}
+            )));
         }
         let testimony = ask_twice(self, Role::Delta, shown, patience).await?;
         // A witness that is too slow for each mark still vouches for them here, so that a store from before is an old copy.

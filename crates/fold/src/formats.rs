@@ -4,13 +4,14 @@ use silt_core::change::Batch;
 use silt_formats::Record;
 
 use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
-use crate::runner::{HasJob, RunJob};
+use crate::runner::{HasJob, RemakeObjects, RunJob};
 
 #[test]
 fn fold_messages() {
     Record::sent("fold")
         .request::<RunJob>()
         .request::<HasJob>()
+        .request::<RemakeObjects>()
         .request::<WriteFiles>()
         .request::<FindDuplicates>()
         .request::<RemoveDuplicates>()

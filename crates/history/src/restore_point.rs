@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use silt_core::catalog::{Checkpoint, LogTime};
+use silt_core::catalog::{Checkpoint, HistoryEdit, KeptHistory, LogTime};
 use silt_core::error::SqlState;
 use silt_core::object::Publisher;
 use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result, UnixMillis};
@@ -39,8 +39,9 @@ impl RestorePoint {
             let listed = store.list(&ObjectName::epoch_prefix(epoch)).await?;
             present.extend(listed.into_iter().map(|listed| (listed.name, listed.written_at)));
         }
-        let missing = Vec::from_iter(needed.iter().filter(|name| !present.contains_key(name)));
-        if let Some(first) = missing.first() {
+        let missing = Vec::from_iter(needed.iter().filter(|name| !present.contains_key(name)).cloned());
+        // A backup may have an object under another name, which no listing of its epoch shows.
+        if let Some(first) = store.first_missing(&missing).await? {
             return Err(Error::corrupt(format!(
                 "the checkpoint at LSN {} lacks {} of its {} objects, such as {first}. Nothing was restored",
                 checkpoint.lsn,
@@ -48,6 +49,7 @@ impl RestorePoint {
                 needed.len()
             )));
         }
+        find_departed(store, &mut catalog.history, checkpoint, present.keys()).await?;
         let is_whole = async |kept: &Checkpoint| match Manifest::read_as_history(store, cores, kept).await {
             Err(damage) if damage.kind == ErrorKind::Corrupt => Ok(None),
             read => {
@@ -62,7 +64,7 @@ impl RestorePoint {
         let whole: Vec<_> = stream::iter(kept.map(&is_whole)).buffer_unordered(MANIFESTS_AT_ONCE).try_collect().await?;
         successor::keep_only(&mut catalog.history, &BTreeSet::from_iter(whole.into_iter().flatten()));
         // Before data version 16, a manifest did not say when its checkpoint began.
-        let at = manifest.state.at.unwrap_or(present[&checkpoint.manifest]);
+        let at = manifest.state.at.or(present.get(&checkpoint.manifest).copied()).unwrap_or(UnixMillis::ZERO);
         Ok(Self { checkpoint: checkpoint.clone(), manifest, at, hands_over_slots: false })
     }
 
@@ -95,6 +97,35 @@ impl RestorePoint {
         }
         Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, "another restore has just taken this store"))
     }
+}
+
+/// The log learns that a checkpoint has saved its departed tables only after the checkpoint's own LSN. So its catalog has them as
+/// unsaved, and their manifest is looked for beside its own.
+async fn find_departed(
+    store: &Store,
+    history: &mut KeptHistory,
+    checkpoint: &Checkpoint,
+    present: impl Iterator<Item = &ObjectName>,
+) -> Result<()> {
+    let own = &checkpoint.manifest;
+    let is_beside =
+        |name: &&ObjectName| *name != own && (name.epoch(), name.publisher()) == (own.epoch(), own.publisher());
+    for name in Vec::from_iter(present.filter(is_beside).filter(|name| name.as_str().ends_with(".manifest"))) {
+        if history.unsaved().next().is_none() {
+            break;
+        }
+        let saved = Checkpoint { lsn: checkpoint.lsn, manifest: name.clone() };
+        let found = match Manifest::read(store, &saved).await {
+            // So it is with a pin's, which has another LSN.
+            Err(error) if error.kind == ErrorKind::Corrupt => continue,
+            read => read?.state.catalog,
+        };
+        let there =
+            history.unsaved().filter(|(_, it)| it.tablets.iter().all(|tablet| found.tablets.contains_key(&tablet.id)));
+        let tables = there.map(|(departed, _)| departed.stand_in).collect();
+        history.apply(checkpoint.lsn, &HistoryEdit::SaveDeparted { saved, tables });
+    }
+    Ok(())
 }
 
 /// Up to where a checkpoint goes.

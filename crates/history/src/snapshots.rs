@@ -13,6 +13,31 @@ use tokio::time::{sleep, timeout};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_WAIT: Duration = Duration::from_secs(300);
 
+/// The commands that keep a snapshot only while they run.
+#[derive(Clone, Copy)]
+pub enum Borrower {
+    Backup,
+    Check,
+    Copy,
+}
+
+impl Borrower {
+    pub fn snapshot_name(self, number: u64) -> String {
+        let word = match self {
+            Self::Backup => "backup",
+            Self::Check => "check",
+            Self::Copy => "copy",
+        };
+        format!("{word} {number:016x}")
+    }
+
+    pub(crate) fn has_named(snapshot: &str) -> bool {
+        let number = snapshot.split_once(' ').and_then(|(_, number)| u64::from_str_radix(number, 16).ok());
+        let names = |number| [Self::Backup, Self::Check, Self::Copy].map(|it| it.snapshot_name(number));
+        number.into_iter().flat_map(names).any(|name| name == snapshot)
+    }
+}
+
 /// A snapshot for as long as this lives.
 pub struct HeldSnapshot {
     log: LogClient,

@@ -3,8 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use silt_core::catalog::{Catalog, Checkpoint, HistoryEdit, KeptHistory, LogTime, Role, SnapshotName, Table};
+use silt_core::catalog::{
+    Catalog, Checkpoint, DepartedRows, DepartedTable, HistoryEdit, KeptHistory, LogTime, Role, SnapshotName, Table,
+};
 use silt_core::{Column, Epoch, ObjectName};
+
+use crate::snapshots::Borrower;
 
 /// Values that were handed out after the checkpoint may be known outside. So a sequence skips this share of what it has left.
 const SKIPPED_ONE_IN: u64 = 16;
@@ -15,11 +19,18 @@ pub fn keep_only(history: &mut KeptHistory, whole: &BTreeSet<ObjectName>) {
     let is_whole = |kept: &Checkpoint| whole.contains(&kept.manifest);
     let old = history.clone();
     // A name without a checkpoint is waiting for the one that is being restored.
-    let stays =
-        |name: &SnapshotName| old.kept_by(name).map_or(name.expiry.is_none(), |kept| is_whole(&kept.checkpoint));
-    history.names = old.names.clone().into_iter().filter(|(_, name)| stays(name)).collect();
+    let stays = |(text, name): &(String, SnapshotName)| {
+        let is_lent = name.expiry.is_some() && Borrower::has_named(text);
+        !is_lent && old.kept_by(name).is_none_or(|kept| is_whole(&kept.checkpoint))
+    };
+    history.names = old.names.clone().into_iter().filter(stays).collect();
     history.checkpoints = old.checkpoints.into_iter().filter(|(_, kept)| is_whole(&kept.checkpoint)).collect();
-    history.departed = old.departed.into_iter().filter(|(_, departed)| departed.saved().is_none_or(is_whole)).collect();
+    for (key, departed) in old.departed {
+        if departed.unsaved().is_some() || departed.saved().is_some_and(|saved| !is_whole(saved)) {
+            let rows = DepartedRows::GivenUp("they were not in what this cluster was restored from".into());
+            history.departed.insert(key, Arc::new(DepartedTable { rows, ..DepartedTable::clone(&departed) }));
+        }
+    }
 }
 
 /// Turns the catalog at a checkpoint into the first of a new cluster.

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use silt_core::catalog::{Bitmap, Checkpoint, File, Table, TableCopy, Tablet};
 use silt_core::object::Publisher;
-use silt_core::{Extent, FileId, JobId, ObjectName, PartId, Result};
+use silt_core::{Error, Extent, FileId, JobId, ObjectName, PartId, Result};
 use silt_delta::checkpoint::{Manifest, SavedChunk, SavedTablet};
 use silt_fence::{Confirmed, LoadFiles};
 use silt_fold::Context;
@@ -41,7 +41,7 @@ pub fn copy_table<'a>(
     table: &'a Table,
 ) -> BoxFuture<'a, Result<(OpenLoad, Confirmed<LoadFiles>)>> {
     Box::pin(async move {
-        let Context { log, name, .. } = &loader.context;
+        let Context { log, name, store, .. } = &loader.context;
         let tablets = Vec::from_iter(manifest.state.catalog.tablets_of(table));
         let hash_ranges = tablets.iter().map(|tablet| tablet.hashes).collect();
         let terms = TableCopy { manifest: checkpoint.manifest.clone(), hash_ranges, family: table.family() };
@@ -56,11 +56,20 @@ pub fn copy_table<'a>(
         }
         let copied: Vec<_> = stream::iter(copies).buffer_unordered(TABLETS_AT_ONCE).try_collect().await?;
         let (shared, folded): (Vec<_>, Vec<_>) = copied.into_iter().unzip();
+        let old_objects = shared.iter().flatten().flat_map(File::objects);
+        let old_objects =
+            Vec::from_iter(old_objects.filter(|it| it.publisher() != Some(Publisher::Job(open.load.id))).cloned());
         let number = |(file, serial)| File { id: FileId { job: open.load.id, serial }, ..Arc::unwrap_or_clone(file) };
         let folded = folded.into_iter().flatten().zip(next_serial..).map(number);
         let files = Vec::from_iter(shared.into_iter().flatten().chain(folded).map(Arc::new));
-        let confirmed = loader.announce(&open, files).await?;
-        Ok((open, confirmed))
+        match loader.announce(&open, files).await {
+            Ok(confirmed) => Ok((open, confirmed)),
+            // The fence takes every missing object for a new one, which another try would write again.
+            Err(error) => Err(match store.first_missing(&old_objects).await {
+                Ok(Some(lost)) => Error::corrupt(format!("the object store does not have {lost}")),
+                _ => error,
+            }),
+        }
     })
 }
 

@@ -99,14 +99,16 @@ fn check_schema(old: Option<&Schema>, new: &Schema) -> Result<()> {
     check_size("a table's defaults and constraints", old.map_or(0, text_bytes), text_bytes(new), MAX_SCHEMA_TEXT_BYTES)
 }
 
-/// Checks an edit that is about to be applied to `catalog`.
-pub(crate) fn check_edit(catalog: &Catalog, edit: &Edit) -> Result<()> {
+/// Checks an edit that is about to be applied to `catalog`. A table from the past may be older than the limits on its definition.
+pub(crate) fn check_edit(catalog: &Catalog, is_from_the_past: bool, edit: &Edit) -> Result<()> {
     match edit {
         Edit::CreateTable { name, schema, replicas, .. } => {
             if catalog.tables.len() >= MAX_TABLES {
                 return Err(exceeded(format!("a cluster can have at most {MAX_TABLES} tables")));
             } else if replicas.len() > 1 && catalog.tablets.len() + replicas.len() > MAX_TABLETS {
                 return Err(exceeded(format!("beyond {MAX_TABLETS} tablets, a new table can start with only one")));
+            } else if is_from_the_past {
+                return Ok(());
             }
             check_name(name.name())?;
             check_schema(None, schema)
@@ -158,13 +160,13 @@ pub(crate) struct CommitCost {
 impl CommitCost {
     /// Adds the edits of one statement, which are about to be applied to `catalog`. Only what the earlier statements cost
     /// can refuse it, so any one statement can run by itself.
-    pub fn add(&mut self, catalog: &Catalog, edits: &[Edit]) -> Result<()> {
+    pub fn add(&mut self, catalog: &Catalog, is_from_the_past: bool, edits: &[Edit]) -> Result<()> {
         use Edit::*;
         if !edits.is_empty() && (self.bytes > MAX_COMMIT_BYTES || self.visits > MAX_COMMIT_VISITS) {
             return Err(too_much_ddl());
         }
         for edit in edits {
-            check_edit(catalog, edit)?;
+            check_edit(catalog, is_from_the_past, edit)?;
             let tablets = match edit {
                 CreateTable { replicas, .. } => replicas.len(),
                 TruncateTable { table } => catalog.tables[table].tablets.len(),

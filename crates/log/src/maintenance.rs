@@ -150,6 +150,11 @@ pub enum HistoryCommand {
     NoteBackup {
         name: String,
     },
+    /// Lets checkpoints finish without the departed tables that have these stand-ins, unless they have been saved.
+    GiveUp {
+        tables: BTreeSet<TableId>,
+        why: String,
+    },
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).

@@ -63,6 +63,9 @@ pub(crate) struct Commit {
     pub is_bounded: bool,
     #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
     pub growth: Growth,
+    /// Whether it corrects what its drops and truncations keep. An entry from before that must be decided as it was then.
+    #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+    pub keeps_departures: bool,
 }
 
 /// One entry's worth of a staging's batches.
@@ -161,6 +164,7 @@ impl ProposalBuilder {
             read_sets: transaction.read_sets.clone(),
             is_bounded: true,
             growth: transaction.growth,
+            keeps_departures: true,
         }
     }
 

@@ -19,6 +19,7 @@ pub(crate) async fn create_mirror(
         tablets: None,
         if_not_exists: false,
         alias: workspace.writes().next_alias(),
+        is_from_the_past: false,
     };
     workspace.push_ddl(create).await.map(drop).map_err(|error| error.context(format!("table {}", quoted_name(table))))
 }

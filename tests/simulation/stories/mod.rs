@@ -147,7 +147,7 @@ impl Story {
                 let state = log.checkpoint_state(log.propose(Maintenance::BeginCheckpoint).await?.lsn).await?;
                 let (checkpoint, mut saved) = (silt_delta::checkpoint::write(delta, store, state).await?, None);
                 let (fence, last) = (cluster.client.fence(), snapshot.catalog.checkpoint.as_ref());
-                let checkpoint = fence.confirm_checkpoint(checkpoint, last, false).await?;
+                let checkpoint = fence.confirm_checkpoint(checkpoint, last, &Default::default()).await?;
                 while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin() {
                     saved = Some(save_pin(&cluster.client, at, &checkpoint, saved).await?);
                 }

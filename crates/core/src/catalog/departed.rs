@@ -35,14 +35,16 @@ pub struct DepartedTable {
 pub enum DepartedRows {
     Unsaved(Arc<UnsavedTable>),
     Saved(Checkpoint),
-    /// No replica had them for the checkpoint, as when the table was dropped because it was damaged.
+    /// A checkpoint finished without them, and no reason was recorded.
     Lost,
+    /// With the reason, for whoever asks for them.
+    GivenUp(String),
 }
 
 /// All that the catalog had of a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UnsavedTable {
-    table: Arc<Table>,
+    pub table: Arc<Table>,
     pub tablets: Vec<Arc<Tablet>>,
     acl: Acl,
     annotations: Option<Arc<Annotations>>,
@@ -59,21 +61,29 @@ impl DepartedTable {
 }
 
 impl Catalog {
-    /// Whether the table's rows would be kept, if the entry at `lsn` dropped or truncated it. Those that no snapshot has seen are not.
-    pub fn would_keep(&self, lsn: Lsn, table: &Table) -> bool {
+    /// Whether a drop or a truncation of this table can be undone.
+    pub fn has_history(&self, table: &Table) -> bool {
         self.history.retention_ms > 0
             && !table.name.is_temporary()
             && !SYSTEM_SCHEMAS.contains(&table.name.schema())
             && table.name.schema() != COPIES_SCHEMA
-            && self.tablets_of(table).any(|tablet| tablet.born < lsn)
+    }
+
+    /// Whether the table's rows would be kept, if the entry at `lsn` dropped or truncated it. Those that no snapshot has seen are not.
+    pub fn would_keep(&self, lsn: Lsn, table: &Table) -> bool {
+        self.has_history(table) && self.tablets_of(table).any(|tablet| tablet.born < lsn)
     }
 
     /// Call it before the table's tablets are removed.
     pub(super) fn note_departure(&mut self, at: Lsn, id: TableId, departure: Departure) {
-        let table = self.tables[&id].clone();
-        if !self.would_keep(at, &table) {
-            return;
+        if self.would_keep(at, &self.tables[&id]) {
+            self.history.departed.insert(departure, Arc::new(self.departing(at, id)));
         }
+    }
+
+    /// What is to be kept of a table that the entry at `at` is about to drop or truncate.
+    pub fn departing(&self, at: Lsn, id: TableId) -> DepartedTable {
+        let table = self.tables[&id].clone();
         let tablets = Vec::from_iter(self.tablets_of(&table).cloned());
         // A tablet departs only once.
         let stand_in = TableId(tablets[0].id.0);
@@ -81,8 +91,7 @@ impl Catalog {
         let annotations = self.annotations.get(&table.name).cloned();
         let owner = acl.owner;
         let rows = DepartedRows::Unsaved(Arc::new(UnsavedTable { table, tablets, acl, annotations }));
-        let departed = DepartedTable { at, table: id, stand_in, owner, rows, passed: None };
-        self.history.departed.insert(departure, Arc::new(departed));
+        DepartedTable { at, table: id, stand_in, owner, rows, passed: None }
     }
 
     /// A catalog that has only the unsaved among these tables, each with its stand-in for an id and for a name.

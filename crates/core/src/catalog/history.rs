@@ -12,16 +12,16 @@
 //! kept for    a day     an hour         a day     until the next, and then an hour
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::departed::{DepartedRows, DepartedTable, Departure};
-use super::{Checkpoint, NextIds};
-use crate::{Lsn, ObjectName, TableId, UnixMillis};
+use super::departed::{DepartedRows, DepartedTable, Departure, UnsavedTable};
+use super::{Checkpoint, NextIds, Tablet};
+use crate::{Lsn, ObjectName, TableId, TabletId, UnixMillis};
 
 /// Every checkpoint is kept for this fraction of the retention, and one in each such period for all of it.
 const PERIODS: u64 = 24;
@@ -102,6 +102,15 @@ pub enum HistoryEdit {
     },
     NoteVacuum(TableId),
     NoteBackup(UnixMillis),
+    SetDeparted {
+        key: Departure,
+        to: Option<Arc<DepartedTable>>,
+    },
+    /// The unsaved tables with these stand-ins will never be saved.
+    GiveUp {
+        tables: BTreeSet<TableId>,
+        why: String,
+    },
 }
 
 impl Default for KeptHistory {
@@ -146,6 +155,17 @@ impl KeptHistory {
 
     pub fn named(&self, name: &str) -> Option<&KeptCheckpoint> {
         self.kept_by(self.names.get(name)?)
+    }
+
+    /// The departed tables whose last rows only the log has.
+    pub fn unsaved(&self) -> impl Iterator<Item = (&DepartedTable, &UnsavedTable)> {
+        self.departed.values().filter_map(|departed| Some((&**departed, departed.unsaved()?)))
+    }
+
+    /// Their tablets, each with the LSN at which it departed.
+    pub fn unsaved_tablets(&self) -> BTreeMap<TabletId, (Lsn, &Arc<Tablet>)> {
+        let tables = self.unsaved();
+        tables.flat_map(|(departed, unsaved)| unsaved.tablets.iter().map(|it| (it.id, (departed.at, it)))).collect()
     }
 
     /// Every manifest whose objects must be spared. One may come several times.
@@ -199,6 +219,16 @@ impl KeptHistory {
                 let is_saved = departed.unsaved().is_some() && tables.contains(&departed.stand_in);
                 is_saved.then(|| DepartedTable { rows: DepartedRows::Saved(saved.clone()), ..departed.clone() })
             }),
+            HistoryEdit::GiveUp { tables, why } => self.change_departed(|departed| {
+                let is_given_up = departed.unsaved().is_some() && tables.contains(&departed.stand_in);
+                is_given_up.then(|| DepartedTable { rows: DepartedRows::GivenUp(why.clone()), ..departed.clone() })
+            }),
+            HistoryEdit::SetDeparted { key, to } => {
+                self.departed.remove(key);
+                self.departed.extend(to.clone().map(|to| (key.clone(), to)));
+                // No time has passed, and a commit may have thousands of these.
+                return;
+            }
             HistoryEdit::NoteVacuum(_) => self.vacuumed_at = lsn,
             HistoryEdit::NoteBackup(taken) => self.backed_up_to = self.backed_up_to.max(*taken),
         }
@@ -213,7 +243,7 @@ impl KeptHistory {
         }
         self.checkpoints.insert(lsn, KeptCheckpoint { checkpoint, taken, next, superseded: None, is_lasting: false });
         self.change_departed(|departed| {
-            let rows = || departed.saved().cloned().map_or(DepartedRows::Lost, DepartedRows::Saved);
+            let rows = || if departed.unsaved().is_some() { DepartedRows::Lost } else { departed.rows.clone() };
             let is_passed = departed.passed.is_none() && departed.at < lsn;
             is_passed.then(|| DepartedTable { passed: Some(taken.steady), rows: rows(), ..departed.clone() })
         });

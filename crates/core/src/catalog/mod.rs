@@ -354,6 +354,11 @@ impl Catalog {
         self.members.values().filter(move |member| member.role == role)
     }
 
+    /// Whether this is a node of the cluster that this one was restored from, whose name no node has taken.
+    pub fn is_inherited(&self, node: &NodeName) -> bool {
+        !self.ancestors.is_empty() && self.members.get(node).is_some_and(|member| member.rpc == Member::NOWHERE)
+    }
+
     pub fn zone_of(&self, node: &NodeName) -> Option<&str> {
         self.members.get(node)?.zone.as_deref()
     }

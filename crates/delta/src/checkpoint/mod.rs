@@ -22,10 +22,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, Checkpoint};
+use silt_core::catalog::{Catalog, Checkpoint, MemberState};
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
-use silt_core::{Error, Lsn, ObjectName, Result, TabletId};
+use silt_core::{Error, Lsn, ObjectName, Result, TableId, TabletId};
 use silt_host::Cores;
 use silt_log::CheckpointState;
 use silt_store::Store;
@@ -47,38 +47,50 @@ pub async fn write(delta: &DeltaClient, store: &Store, state: CheckpointState) -
 
 fn pack_for(CheckpointState { lsn, catalog, .. }: &CheckpointState) -> Pack {
     let others = Vec::from_iter(catalog.checkpoint.clone());
-    Pack { open_checkpoint: *lsn, others, repack_before: catalog.history.vacuumed_at }
+    Pack { open_checkpoint: *lsn, others, repack_before: catalog.history.vacuumed_at, has_departed: false }
 }
 
-/// The same for the tables that departed before the open checkpoint, and are not yet saved. Returns the manifest of those that
-/// some replica had, if any, and then the error for the others.
+pub struct WrittenDeparted {
+    /// The manifest of those that could be saved, if any.
+    pub saved: Option<(Checkpoint, Arc<Manifest>)>,
+    /// Why each of the others could not, by its stand-in. The error is `Corrupt` only if the store lacks what the table needs.
+    pub failures: BTreeMap<TableId, Error>,
+}
+
+/// The same for the tables that departed before the open checkpoint, and are not yet saved.
 pub async fn write_departed(
     delta: &DeltaClient,
     store: &Store,
     latest: &Catalog,
     open: &CheckpointState,
-) -> Result<(Option<(Checkpoint, Arc<Manifest>)>, Result<()>)> {
-    let departed = Vec::from_iter(open.catalog.history.departed.values().filter_map(|it| Some((&**it, it.unsaved()?))));
-    let questions = departed.iter().flat_map(|(_, unsaved)| &unsaved.tablets).map(|it| (it.id, pack_for(open)));
-    let questions = Vec::from_iter(questions);
-    let mut answers = delta.ask_each(latest, open.lsn, questions).await.into_iter();
-    let (mut whole, mut tablets, mut outcome) = (Vec::new(), BTreeMap::new(), Ok(()));
-    for (table, unsaved) in departed {
-        let own = Vec::from_iter(unsaved.tablets.iter().zip(&mut answers).map(|(tablet, it)| Ok((tablet.id, it?))));
-        match own.into_iter().collect::<Result<Vec<_>>>() {
-            Ok(stored) => {
-                whole.push(table);
-                tablets.extend(stored);
+) -> Result<WrittenDeparted> {
+    let unsaved = || open.catalog.history.unsaved().map(|(departed, _)| departed);
+    let all = open.catalog.of_departed(unsaved());
+    let running = latest.members.clone().into_iter().filter(|(_, member)| member.state != MemberState::Down);
+    let replicas = Catalog { members: running.collect(), ..all.clone() };
+    // A tablet that a catalog lacks is asked of every delta node. Those that were not its replicas must replay it.
+    let anyone = Catalog { tablets: Default::default(), ..replicas.clone() };
+    let pack = Pack { has_departed: true, ..pack_for(open) };
+    let (mut tablets, mut failures) = (BTreeMap::new(), BTreeMap::new());
+    for asked in [replicas, anyone] {
+        let lacking = all.tablets.keys().filter(|id| !tablets.contains_key(*id));
+        let questions = Vec::from_iter(lacking.map(|&id| (id, pack.clone())));
+        let answers = delta.replicas.ask(&asked, open.lsn, false, &questions).await;
+        failures.clear();
+        for ((id, _), answer) in questions.into_iter().zip(answers) {
+            match answer {
+                Ok(stored) => drop(tablets.insert(id, stored)),
+                Err(error) => drop(failures.insert(all.tablets[&id].table, error)),
             }
-            Err(error) => outcome = Err(error),
         }
     }
-    if whole.is_empty() {
-        return Ok((None, outcome));
+    let catalog = Arc::new(open.catalog.of_departed(unsaved().filter(|it| !failures.contains_key(&it.stand_in))));
+    if catalog.tables.is_empty() {
+        return Ok(WrittenDeparted { saved: None, failures });
     }
-    let state = CheckpointState { catalog: Arc::new(open.catalog.of_departed(whole)), sources: Vec::new(), ..*open };
-    let manifest = Arc::new(Manifest { state, tablets });
-    Ok((Some((put(delta, store, manifest.clone(), open.lsn).await?, manifest)), outcome))
+    tablets.retain(|id, _| catalog.tablets.contains_key(id));
+    let manifest = Arc::new(Manifest { state: CheckpointState { catalog, sources: Vec::new(), ..*open }, tablets });
+    Ok(WrittenDeparted { saved: Some((put(delta, store, manifest.clone(), open.lsn).await?, manifest)), failures })
 }
 
 /// The same for a pin, while a later checkpoint is open. The caller then proposes `SavePin`.
@@ -98,7 +110,7 @@ pub async fn write_pin(
         store,
         latest,
         CheckpointState { lsn: at, catalog, sources: Vec::new(), at: None, steady_time: None },
-        Pack { open_checkpoint, others, repack_before: Lsn::ZERO },
+        Pack { open_checkpoint, others, repack_before: Lsn::ZERO, has_departed: false },
     )
     .await
 }
@@ -115,13 +127,18 @@ async fn save(
     let checkpoint_lsn = state.lsn;
     // Each request goes to one replica. Most bytes are in tables that have split, so their tablets are divided between
     // two requests, which spreads the work.
-    let goes_second = |tablet: &TabletId| catalog.tablets[tablet].parent.is_some() && tablet.0 % 2 == 1;
-    let (second, first): (Vec<_>, Vec<_>) = catalog.tablets.keys().copied().partition(goes_second);
-    let ask = |tablets: &[TabletId]| {
+    // Temporary tables get requests, and so packs, of their own, because a backup copies packs whole.
+    let request_of = |id: &TabletId| {
+        let tablet = &catalog.tablets[id];
+        (catalog.tables[&tablet.table].name.is_temporary(), tablet.parent.is_some() && id.0 % 2 == 1)
+    };
+    let mut requests = BTreeMap::<_, Vec<_>>::new();
+    catalog.tablets.keys().for_each(|id| requests.entry(request_of(id)).or_default().push(*id));
+    let ask = |tablets: &Vec<TabletId>| {
         delta.ask_all(latest, checkpoint_lsn, tablets.iter().map(|&id| (id, pack.clone())).collect())
     };
-    let stored = futures::try_join!(ask(&first), ask(&second))?;
-    let tablets = first.into_iter().zip(stored.0).chain(second.into_iter().zip(stored.1)).collect();
+    let stored = futures::future::try_join_all(Vec::from_iter(requests.values().map(ask))).await?;
+    let tablets = requests.into_values().flatten().zip(stored.into_iter().flatten()).collect();
     put(delta, store, Arc::new(Manifest { state, tablets }), pack.open_checkpoint).await
 }
 

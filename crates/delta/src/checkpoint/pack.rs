@@ -28,6 +28,8 @@ pub struct Pack {
     pub others: Vec<Checkpoint>,
     /// But the packs of checkpoints before this LSN may hold erased rows, so no span stays in them.
     pub repack_before: Lsn,
+    /// Whether the tablet's table was dropped or truncated, so that any node must answer for it.
+    pub has_departed: bool,
 }
 
 impl TabletRequest for Pack {

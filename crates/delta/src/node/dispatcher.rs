@@ -224,8 +224,9 @@ impl Dispatcher {
             | Edit::DropTable { table }
             | Edit::CommitLoad { table, .. } => {
                 let old = before.tables.get(table).into_iter().flat_map(|table| table.tablets.values());
+                // A later edit of the commit may keep tablets that this one does not. Those are found by a replay.
                 let departs = matches!(edit, Edit::TruncateTable { .. } | Edit::DropTable { .. })
-                    && before.would_keep(dispatch.lsn, &before.tables[table]);
+                    && (self.purpose == Purpose::Rehydrated || before.would_keep(dispatch.lsn, &before.tables[table]));
                 old.for_each(|&tablet| {
                     self.retire(dispatch, tablet, if departs { Event::Depart } else { Event::Retire })
                 });

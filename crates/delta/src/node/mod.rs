@@ -14,6 +14,7 @@ mod backlogs;
 mod bitmaps;
 mod catch_up;
 mod damage;
+mod departures;
 mod dispatcher;
 mod health;
 mod indexes;
@@ -22,6 +23,7 @@ mod pack_writer;
 mod progress;
 mod rehydrations;
 mod reindex;
+mod replay;
 mod replies;
 mod rest;
 mod restore;
@@ -48,11 +50,13 @@ use silt_log::{DeltaReport, Feed, FilteredFeed, LogClient, Report};
 use silt_part::Vector;
 use silt_store::Store;
 
+use self::departures::Departures;
 use self::health::DeltaHealth;
 use self::indexes::Indexes;
 use self::mailbox::{DirtySet, Mailbox, Purpose};
 use self::progress::ReadProgress;
 use self::rehydrations::Rehydrations;
+pub use self::replay::{Replay, ReplayedJob};
 use self::replies::ReplyMemory;
 use self::spill::{ResidentChunks, Scratch};
 use self::staged::StagedBatches;
@@ -144,6 +148,7 @@ impl DeltaNode {
                 never = health::run(&node, &log) => never,
                 never = node.workers.run(&node.host.cores) => never,
                 never = rehydrations::run(&node, &log) => never,
+                never = departures::run(&node, &log) => never,
                 never = catch_up::find_end(&node, &log) => never,
                 never = upkeep::run(&node) => never,
                 never = store_link::watch(&node) => never,
@@ -179,6 +184,12 @@ impl DeltaNode {
         self.0.host.cores.foreground(read).await
     }
 
+    /// Begins to replay these tablets from the last checkpoint to the present. They need not be placed on this node.
+    pub async fn replay(&self, log: &impl LogFeed, tablets: &[Arc<catalog::Tablet>]) -> Result<Replay> {
+        let end = log.end().await?;
+        Replay::start(&self.0, log, tablets, log.catalog().checkpoint.as_ref(), end).await
+    }
+
     pub fn job_memory_bytes(&self) -> u64 {
         self.0.settings.job_memory_bytes
     }
@@ -207,6 +218,7 @@ pub(crate) struct DeltaState {
     resident_chunks: Arc<ResidentChunks>,
     staging: StagedBatches,
     rehydrations: Rehydrations,
+    departures: Departures,
     replies: ReplyMemory,
     workers: Arc<Workers>,
     served: watch::Sender<Served>,
@@ -295,6 +307,7 @@ impl DeltaState {
             staging: StagedBatches::new(scratch.clone(), settings.staged_memory_bytes),
             workers: Arc::new(Workers::new(settings.queue_bytes)),
             rehydrations: Rehydrations::default(),
+            departures: Departures::default(),
             replies: ReplyMemory::new(&settings),
             served: watch::Sender::new(Served::NOTHING),
             awaited: watch::Sender::new(Lsn::ZERO),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{FutureExt, TryStreamExt, stream};
 use silt_core::object::Publisher;
-use silt_core::{Error, Extent, Lsn, ObjectName, Result};
+use silt_core::{Error, Extent, Lsn, ObjectName, Result, TabletId};
 use silt_store::Store;
 
 use super::{DeltaState, Mailbox};
@@ -40,11 +40,15 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
     let tablets = Vec::from_iter(ask.questions.iter().map(|(tablet, _)| *tablet));
     let is_pin = ask.questions.iter().any(|(_, pack)| pack.open_checkpoint != checkpoint_lsn);
     let rehydrated = if is_pin && ask.may_replay { node.rehydrate(checkpoint_lsn, true, &tablets).await } else { None };
-    let mailboxes = match rehydrated {
+    let mut mailboxes = match rehydrated {
         Some(mailboxes) => mailboxes,
         None => node.reach(checkpoint_lsn, tablets).await?,
     };
-    let Some((_, Pack { open_checkpoint, others, repack_before })) = ask.questions.into_iter().next() else {
+    if ask.questions.iter().any(|(_, pack)| pack.has_departed) {
+        let tablets = ask.questions.iter().map(|(tablet, _)| *tablet);
+        mailboxes = or_replayed(&node, checkpoint_lsn, tablets.zip(mailboxes).collect()).await;
+    }
+    let Some((_, Pack { open_checkpoint, others, repack_before, .. })) = ask.questions.into_iter().next() else {
         return Ok(Vec::new());
     };
     let manifests = try_join_all(others.iter().map(|other| node.store.get_if_present(&other.manifest))).await?;
@@ -75,6 +79,22 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
         }
     }
     Ok(answers)
+}
+
+/// Replays each of these departed tablets whose last state the node does not hold.
+async fn or_replayed(
+    node: &DeltaState,
+    checkpoint_lsn: Lsn,
+    mailboxes: Vec<(TabletId, Result<Arc<Mailbox>>)>,
+) -> Vec<Result<Arc<Mailbox>>> {
+    let with_image =
+        move |mailbox: Arc<Mailbox>| mailbox.read(|it| it.header(checkpoint_lsn).map(drop)).map(|()| mailbox);
+    let check = move || Vec::from_iter(mailboxes.into_iter().map(|(id, mailbox)| (id, mailbox.and_then(with_image))));
+    let held = node.host.cores.foreground(check).await;
+    let lacking = held.iter().filter(|(_, mailbox)| mailbox.is_err()).map(|(id, _)| *id).collect();
+    let replayed = node.departures.recover(lacking).await;
+    let instead = |id, error| replayed.as_ref().map_err(Error::clone)?.get(&id).cloned().unwrap_or(Err(error));
+    held.into_iter().map(|(id, mailbox)| mailbox.or_else(|error| instead(id, error))).collect()
 }
 
 fn plan(

@@ -131,7 +131,9 @@ async fn read_all<Q: ReadRequest>(
 
 async fn reached(node: Arc<DeltaState>, ask: Ask<HasApplied>) -> Result<Vec<Result<()>>> {
     let mailboxes = node.reach(ask.at, ask.questions.iter().map(|(tablet, _)| *tablet).collect()).await?;
-    Ok(mailboxes.into_iter().map(|mailbox| mailbox.map(drop)).collect())
+    // Whoever waits for a departed tablet's packs must not have every other node replay it too.
+    let answer = |(mailbox, (id, _)): (Result<_>, _)| if node.departures.has(id) { Ok(()) } else { mailbox.map(drop) };
+    Ok(mailboxes.into_iter().zip(ask.questions).map(answer).collect())
 }
 
 async fn pack(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<StoredTablet>>> {

@@ -56,6 +56,12 @@ impl FileBuilder {
         !self.rows_are_ended && self.parquet.size_bytes() < file_bytes && self.keys() < file_keys
     }
 
+    /// Whether it has the range, and as many rows and bytes, as this file had before its footer.
+    pub fn is_as_long_as(&self, file: &File) -> bool {
+        (self.hashes, self.parquet.rows()) == (file.hashes, file.rows)
+            && file.footer.as_ref().is_some_and(|footer| footer.bytes.start == self.parquet.size_bytes())
+    }
+
     /// From now on it takes only markers.
     pub fn end_rows(&mut self) {
         self.rows_are_ended = true;

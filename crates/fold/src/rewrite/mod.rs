@@ -11,8 +11,10 @@
 mod file_builder;
 mod file_run;
 mod merge;
+mod originals;
 mod sorted_block;
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -31,6 +33,7 @@ use tokio::task::JoinSet;
 use self::file_builder::FileBuilder;
 pub use self::file_run::{file_run, sorted_block};
 use self::merge::{Merge, OutputBlock, range_of};
+use self::originals::Originals;
 use self::sorted_block::place_in;
 pub use self::sorted_block::{SortedBlock, SortedRun};
 use crate::FoldSettings;
@@ -68,6 +71,7 @@ pub struct Rewrite {
     builders: Vec<Option<FileBuilder>>,
     uploads: JoinSet<Result<File>>,
     uploaded: Vec<Arc<File>>,
+    originals: Option<Arc<Originals>>,
 }
 
 impl Rewrite {
@@ -91,7 +95,13 @@ impl Rewrite {
             settings,
             uploads: JoinSet::new(),
             uploaded: Vec::new(),
+            originals: None,
         }
+    }
+
+    /// It must give these files again, byte for byte, and puts only their `lost` objects.
+    pub fn repeating(self, files: Vec<Arc<File>>, lost: BTreeSet<ObjectName>) -> Self {
+        Self { originals: Some(Arc::new(Originals { files, lost })), ..self }
     }
 
     /// Merges the runs into files that do not overlap each other. Another call makes other files.
@@ -110,7 +120,12 @@ impl Rewrite {
             let range = block.range;
             let file_bytes = self.file_bytes;
             let file_keys = self.settings.max_file_keys;
-            let mut builder = self.builder(range, |builder| builder.has_room_for_rows(file_bytes, file_keys)).await?;
+            let originals = self.originals.clone();
+            let has_room = |builder: &FileBuilder| match originals {
+                Some(originals) => builder.has_room_for_rows(u64::MAX, u64::MAX) && !originals.end_at(builder),
+                None => builder.has_room_for_rows(file_bytes, file_keys),
+            };
+            let mut builder = self.builder(range, has_room).await?;
             let append = move || -> Result<FileBuilder> {
                 builder.append(encoded, &block, file_bytes)?;
                 Ok(builder)
@@ -180,8 +195,12 @@ impl Rewrite {
         let name = |extension| ObjectName::new(self.epoch, Publisher::Job(id.job), self.attempt, id.serial, extension);
         let (parquet_name, index_name) = (name("parquet"), name("index"));
         let (cores, store) = (self.cores.clone(), self.store.clone());
+        let originals = self.originals.clone();
         self.uploads.spawn(async move {
-            let (file, objects) = cores.background(move || builder.finish(id, parquet_name, index_name)).await?;
+            let (file, mut objects) = cores.background(move || builder.finish(id, parquet_name, index_name)).await?;
+            if let Some(originals) = originals {
+                objects = originals.lost_among(&file, objects)?;
+            }
             let puts = objects.iter().map(|(name, bytes)| store.put(name, bytes.clone())).collect_vec();
             futures::future::try_join_all(puts).await?;
             Ok(file)

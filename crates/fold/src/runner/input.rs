@@ -13,7 +13,7 @@ use itertools::Itertools;
 use roaring::RoaringBitmap;
 use silt_core::catalog::{Bitmap, Catalog, File, Job};
 use silt_core::{Error, ErrorKind, Extent, PartId, Result};
-use silt_delta::{ChunkView, Fetched, Marker, TabletView, Want};
+use silt_delta::{ChunkView, Fetched, JobInput, Marker, ReplayedJob, TabletView, Want};
 use silt_part::index::{Entry, IndexReader};
 use silt_part::{DeleteBitmap, Vector};
 
@@ -29,18 +29,30 @@ pub(super) struct JobReader {
     pub job: Arc<Job>,
     pub view: Arc<TabletView>,
     files: Arc<[Arc<File>]>,
+    /// It stands in for the replicas, if the job is being done again.
+    replayed: Option<ReplayedJob>,
 }
 
 impl JobReader {
     /// Also returns the markers that the job takes from the delta.
     pub async fn open(context: &Context, catalog: &Catalog, job: &Arc<Job>) -> Result<(Self, Vec<Marker>)> {
-        let mut input = context.delta.job_input(catalog, job).await?;
+        Ok(Self::new(context, catalog, job, context.delta.job_input(catalog, job).await?))
+    }
+
+    /// The same for a job that has been swapped in.
+    pub async fn open_again(context: &Context, replayed: ReplayedJob) -> Result<(Self, Vec<Marker>)> {
+        let (reader, markers) = Self::new(context, &replayed.catalog, &replayed.job, replayed.input().await?);
+        Ok((Self { replayed: Some(replayed), ..reader }, markers))
+    }
+
+    fn new(context: &Context, catalog: &Catalog, job: &Arc<Job>, mut input: JobInput) -> (Self, Vec<Marker>) {
         // The delta has their times by a wall clock, which may have been wrong. So a marker begins to age only in a file.
         if let Some(now) = job.steady_time {
             input.markers.iter_mut().for_each(|marker| marker.deleted_at = now);
         }
         let files = job.files.iter().map(|id| catalog.tablets[&job.tablet].files[id].clone()).collect();
-        Ok((Self { context: context.clone(), job: job.clone(), view: Arc::new(input.view), files }, input.markers))
+        let view = Arc::new(input.view);
+        (Self { context: context.clone(), job: job.clone(), view, files, replayed: None }, input.markers)
     }
 
     pub fn files(&self) -> &[Arc<File>] {
@@ -101,7 +113,7 @@ impl JobReader {
                 .await
                 .and_then(|bytes| DeleteBitmap::decode(&bytes, part, bitmap))
             {
-                Err(error) if error.kind == ErrorKind::Corrupt => {
+                Err(error) if error.kind == ErrorKind::Corrupt && self.replayed.is_none() => {
                     tracing::warn!(%error, "a bitmap cannot be read, so its rows are taken from the delta");
                     self.repair(file, bitmap).await?
                 }
@@ -152,6 +164,9 @@ impl JobReader {
     }
 
     async fn fetch(&self, want: Want) -> Result<Fetched> {
+        if let Some(replayed) = &self.replayed {
+            return replayed.fetch(want).await;
+        }
         // Replicas may have moved since the job began.
         let catalog = self.context.log.latest().catalog;
         let mut answers = self.context.delta.fetch(&catalog, self.job.begun, vec![(self.job.tablet, want)]).await?;

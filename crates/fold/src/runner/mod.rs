@@ -8,21 +8,23 @@ mod bitmaps;
 mod handover;
 mod input;
 mod memory;
+mod remaking;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, Job, JobOutput};
+use silt_core::catalog::{Catalog, File, Job, JobOutput};
 use silt_core::{Error, JobId, Result};
-use silt_delta::DeltaNode;
+use silt_delta::{DeltaNode, Marker};
 use silt_fence::JobFiles;
 use silt_host::rpc::{Request, Routes};
 use silt_log::Maintenance;
 
 use self::input::JobReader;
 use self::memory::JobMemory;
+pub(crate) use self::remaking::{RemakeObjects, missing};
 use crate::Context;
 use crate::rewrite::{OutputShape, Rewrite};
 
@@ -81,6 +83,7 @@ pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
         local: Some(node),
         ..context.clone()
     };
+    routes.on(&(context.clone(), memory.clone()), remaking::remake);
     routes.on(&(context, jobs, memory), run);
 }
 
@@ -111,25 +114,8 @@ async fn run((context, jobs, memory): (Context, Jobs, Arc<JobMemory>), request: 
 
 /// Reads the job's inputs and uploads what is to replace them. `catalog` is any in which the job is open.
 pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, request: RunJob) -> Result<JobOutput> {
-    let Context { host, store, settings, .. } = context;
     let (inputs, delta_markers) = JobReader::open(context, catalog, job).await?;
-
-    let files = async {
-        let mut rewrite = Rewrite::new(
-            OutputShape::from(&**job),
-            catalog.epoch,
-            request.file_bytes,
-            host,
-            store.clone(),
-            settings.clone(),
-        );
-        rewrite.merge_with_blocks(inputs.file_runs().await?, inputs.chunk_blocks()).await?;
-        rewrite.add_markers(delta_markers).await?;
-        for file in inputs.files() {
-            rewrite.add_markers(inputs.markers_of(file).await?).await?;
-        }
-        rewrite.finish().await
-    };
+    let files = write_files(rewrite_for(context, catalog, job, request.file_bytes), &inputs, delta_markers);
     let (files, bitmaps) = futures::try_join!(files, bitmaps::publish(&inputs, catalog, request.is_thorough))?;
 
     let rows_in = inputs.live_rows();
@@ -138,4 +124,18 @@ pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, 
         return Err(Error::internal(format!("job {} read {rows_in} live rows, and wrote {rows_out}", job.id)));
     }
     Ok(JobOutput { files, bitmaps })
+}
+
+fn rewrite_for(context: &Context, catalog: &Catalog, job: &Job, file_bytes: u64) -> Rewrite {
+    let Context { host, store, settings, .. } = context;
+    Rewrite::new(OutputShape::from(job), catalog.epoch, file_bytes, host, store.clone(), settings.clone())
+}
+
+async fn write_files(mut rewrite: Rewrite, inputs: &JobReader, delta_markers: Vec<Marker>) -> Result<Vec<Arc<File>>> {
+    rewrite.merge_with_blocks(inputs.file_runs().await?, inputs.chunk_blocks()).await?;
+    rewrite.add_markers(delta_markers).await?;
+    for file in inputs.files() {
+        rewrite.add_markers(inputs.markers_of(file).await?).await?;
+    }
+    rewrite.finish().await
 }

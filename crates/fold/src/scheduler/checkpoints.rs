@@ -9,16 +9,18 @@
 //! ([`Reports::read_through`]), while the log's leader applies backpressure to writers. It does not wait for a rebuild to
 //! end: that keeps its own copy of the log, and the collector spares the objects that it needs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use silt_core::catalog::{Catalog, Checkpoint};
-use silt_core::{Error, Lsn, Result};
+use silt_core::catalog::{Catalog, Checkpoint, Tablet};
+use silt_core::{Error, ErrorKind, Lsn, Result};
 use silt_delta::checkpoint::write_pin;
 use silt_fence::Confirmed;
 use silt_log::{Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::history::DepartedSaver;
+use super::departed::DepartedSaver;
+use super::lost_objects::LostObjects;
 use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
 
@@ -26,14 +28,21 @@ use crate::Context;
 const URGENT_LOG_RATIO: f64 = 0.25;
 const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
+/// What the attempts since the last checkpoint have learned about the rows that only the log has.
+#[derive(Default)]
+struct UnsavedRows {
+    departed: DepartedSaver,
+    lost: LostObjects,
+}
+
 pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
     let (mut last_checkpoint, mut failures, mut timeouts) = (Instant::now(), 0, 0);
-    let mut departed = DepartedSaver::default();
+    let mut unsaved = UnsavedRows::default();
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
-        match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts, &mut departed).await {
-            Ok(true) => (last_checkpoint, failures, timeouts) = (started, 0, 0),
+        match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts, &mut unsaved).await {
+            Ok(true) => (last_checkpoint, failures, timeouts, unsaved) = (started, 0, 0, UnsavedRows::default()),
             Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
                 note_failure("checkpoint", &error);
@@ -50,7 +59,7 @@ async fn checkpoint_if_due(
     housekeeping: &Housekeeping,
     last_checkpoint: Instant,
     timeouts: &mut u32,
-    departed: &mut DepartedSaver,
+    UnsavedRows { departed, lost }: &mut UnsavedRows,
 ) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
@@ -76,13 +85,20 @@ async fn checkpoint_if_due(
         *timeouts += 1;
         Error::retry(format!("the checkpoint at {checkpoint_lsn} took too long"))
     };
-    let checkpoint = tokio::select! {
+    let written = tokio::select! {
         biased;
-        written = timeout(allowed, write) => written.map_err(&mut too_slow)??,
+        written = timeout(allowed, write) => written.map_err(&mut too_slow)?,
         () = until_overtaken(context, checkpoint_lsn), if catalog.open_checkpoint.is_none() => {
             tracing::info!(%checkpoint_lsn, "folds have overtaken a checkpoint, which gives way to a later one");
             return Ok(false);
         }
+    };
+    let checkpoint = match written {
+        // Replicas that have restarted cannot get past the swap of a lost file.
+        Err(damage) if damage.kind == ErrorKind::Corrupt => {
+            return Err(mend(context, &state.catalog, lost, damage).await);
+        }
+        written => written?,
     };
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
     if !is_urgent {
@@ -91,8 +107,12 @@ async fn checkpoint_if_due(
     }
     wait_for_replicas(context, checkpoint_lsn).await?;
     let fence = context.fence();
-    let checkpoint = fence.confirm_checkpoint(checkpoint, catalog.checkpoint.as_ref(), is_urgent).await?;
-    departed.save(context, &state, allowed, is_urgent).await?;
+    let excused = if is_urgent { lost.never_logged.clone() } else { BTreeSet::new() };
+    let checkpoint = match fence.confirm_checkpoint(checkpoint, catalog.checkpoint.as_ref(), &excused).await {
+        Ok(confirmed) => confirmed,
+        Err(doubt) => return Err(mend(context, &state.catalog, lost, doubt).await),
+    };
+    departed.save(context, &state, allowed, lost).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {
@@ -103,6 +123,15 @@ async fn checkpoint_if_due(
     wait_for_replicas(context, checkpoint_lsn).await?;
     housekeeping.note(fence.finish_checkpoint(checkpoint).await?);
     Ok(true)
+}
+
+/// A checkpoint has failed with `error`, perhaps for lack of a new file. This has such files made again for the next attempt.
+async fn mend(context: &Context, catalog: &Catalog, lost: &mut LostObjects, error: Error) -> Error {
+    let is_live = |catalog: &Catalog, tablet: &Tablet| catalog.tablets.contains_key(&tablet.id);
+    if let Err(error) = lost.remake(context, catalog, catalog.tablets.values().cloned().collect(), is_live).await {
+        note_failure("checkpoint", &error);
+    }
+    error
 }
 
 /// Waits until every delta node that is worth waiting for has read the log up to the checkpoint LSN.

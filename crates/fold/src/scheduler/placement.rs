@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, MemberState, Role};
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Lsn, NodeName, Result, TabletId};
 use silt_log::{Maintenance, Snapshot};
 use tokio::time::{Instant, sleep};
@@ -16,6 +16,8 @@ use crate::plan::placement::{self, DeltaNodes, REPLICAS, TabletActivity};
 use crate::{Context, FoldSettings};
 
 const PROPOSALS_AT_ONCE: usize = 32;
+/// A node that is of the cluster that this one was restored from holds no rows. So it counts as lost this much sooner.
+const EMPTY_NODE_PATIENCE_DIVISOR: u32 = 6;
 
 /// When each tablet was first seen to have a replica to spare.
 type ReadySince = BTreeMap<TabletId, (Lsn, Instant)>;
@@ -130,16 +132,17 @@ fn replicas(catalog: &Catalog, tablet: TabletId) -> Option<&[NodeName]> {
 }
 
 fn fleet(context: &Context, catalog: &Catalog, down_since: &mut BTreeMap<NodeName, Instant>) -> DeltaNodes {
-    down_since.retain(|name, _| catalog.members.get(name).is_some_and(|member| member.state == MemberState::Down));
+    let is_down = |member: &Member| member.state == MemberState::Down;
+    down_since.retain(|name, _| catalog.members.get(name).is_some_and(|member| is_down(member)));
     let mut fleet = DeltaNodes::default();
     for member in catalog.members_with(Role::Delta) {
-        let mut is_lost = || {
-            down_since.entry(member.name.clone()).or_insert_with(Instant::now).elapsed() >= context.settings.lost_after
-        };
+        let holds_nothing = catalog.is_inherited(&member.name);
+        let patience = context.settings.lost_after / if holds_nothing { EMPTY_NODE_PATIENCE_DIVISOR } else { 1 };
+        let mut is_lost = || down_since.entry(member.name.clone()).or_insert_with(Instant::now).elapsed() >= patience;
         match member.state {
             MemberState::Up => fleet.up.insert(member.name.clone()),
             MemberState::Draining => continue,
-            MemberState::Down if is_lost() => continue,
+            _ if is_down(member) && is_lost() => continue,
             MemberState::Down | MemberState::Starting => fleet.expected.insert(member.name.clone()),
         };
     }

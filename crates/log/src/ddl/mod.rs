@@ -49,6 +49,9 @@ pub enum Ddl {
         /// What later batches of the same transaction call the table, since only the log can give it its id. See
         /// [`Ddl::alias`].
         alias: TableId,
+        /// Whether it is a clone or a dropped table, whose names and defaults may be from before their limits.
+        #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+        is_from_the_past: bool,
     },
     /// Unless it only renames the table, it raises the schema version by one, even if nothing else changes.
     AlterTable {
@@ -99,6 +102,10 @@ impl Ddl {
         }
     }
 
+    pub(crate) fn is_from_the_past(&self) -> bool {
+        matches!(self, Self::CreateTable { is_from_the_past: true, .. })
+    }
+
     /// Whether it removes every row of the table that it names.
     pub fn empties_table(&self) -> bool {
         let sets_key = |alteration: &Alteration| matches!(alteration, Alteration::SetKey { .. });
@@ -121,7 +128,14 @@ impl Ddl {
     pub fn create_table(name: &str, schema: Schema, tablets: u32) -> Self {
         let name = name.into();
         let tablets = Some(tablets);
-        Self::CreateTable { name, schema, tablets, if_not_exists: false, alias: Self::alias(0) }
+        Self::CreateTable {
+            name,
+            schema,
+            tablets,
+            if_not_exists: false,
+            alias: Self::alias(0),
+            is_from_the_past: false,
+        }
     }
 
     /// Does to a transaction's private copy of the catalog what the log would, so that later statements can see it. A
@@ -129,7 +143,7 @@ impl Ddl {
     pub fn preview(&self, catalog: &mut Catalog, role: RoleId) -> Result<bool> {
         let id = if let Self::CreateTable { alias, .. } = self { *alias } else { catalog.next.table };
         let edits = self.edits(catalog, id, role)?;
-        edits.iter().try_for_each(|edit| check_edit(catalog, edit))?;
+        edits.iter().try_for_each(|edit| check_edit(catalog, self.is_from_the_past(), edit))?;
         edits.iter().for_each(|edit| catalog.apply(Lsn::ZERO, edit));
         Ok(!edits.is_empty())
     }

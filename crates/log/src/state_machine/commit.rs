@@ -209,15 +209,18 @@ impl StateMachine {
                     let mut edits = ddl.edits(&plan.catalog, plan.catalog.next.table, actor)?;
                     edits.iter_mut().for_each(|edit| resolve_lenders(edit, id_of));
                     if commit.is_bounded {
-                        plan.cost.add(&plan.catalog, &edits)?;
+                        plan.cost.add(&plan.catalog, ddl.is_from_the_past(), &edits)?;
                     }
                     for edit in edits {
                         check_not_fed(&plan.catalog, &edit, task)?;
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
                             aliases.push((*alias, *table));
                         }
-                        Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
-                        plan.decisions.push(Decision::Edit(edit));
+                        let corrections = commit.keeps_departures.then(|| self.departure_edits(&plan.catalog, &edit));
+                        for edit in [edit].into_iter().chain(corrections.into_iter().flatten()) {
+                            Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
+                            plan.decisions.push(Decision::Edit(edit));
+                        }
                     }
                 }
                 Op::Expect(premises) => {
@@ -289,10 +292,21 @@ impl StateMachine {
         }
         let mut batch_headers = commit.batch_headers();
         for decision in plan.decisions {
+            match decision {
+                Decision::Edit(Edit::TruncateTable { table }) if commit.keeps_departures => {
+                    self.emptied.insert(table, lsn);
+                }
+                Decision::Edit(Edit::CommitLoad { table, .. } | Edit::DropTable { table })
+                | Decision::CommitStaged { table, .. } => {
+                    self.emptied.remove(&table);
+                }
+                _ => {}
+            }
             match &decision {
                 Decision::Write(_) | Decision::WriteTo { .. } => {
                     let batch_header = batch_headers.next().expect("each write was planned from one outline");
                     let table = if let Decision::WriteTo { table, .. } = decision { table } else { batch_header.table };
+                    self.emptied.remove(&table);
                     search.note(lsn, table, &batch_header.hashes);
                     self.recent.note_keys(lsn, table, batch_header.hashes.clone());
                 }

@@ -53,6 +53,7 @@ impl StateMachine {
                 require(self.catalog.open_checkpoint == Some(saved.lsn), "that checkpoint is not the open one")?;
                 HistoryEdit::SaveDeparted { saved, tables }
             }
+            HistoryCommand::GiveUp { tables, why } => HistoryEdit::GiveUp { tables, why },
             HistoryCommand::NoteVacuum(table) => HistoryEdit::NoteVacuum(table),
             HistoryCommand::NoteBackup { name } => {
                 let kept = self.catalog.history.kept_by(find(&name)?);

@@ -19,6 +19,7 @@ mod bounds_tests;
 mod checks;
 mod cluster_tasks;
 mod commit;
+mod departures;
 mod history;
 mod last_ddl;
 mod load;
@@ -89,6 +90,9 @@ pub struct StateMachine {
     checkpoint_began: Option<LogTime>,
     #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
     last_ddl: LastDdl,
+    /// The tables that have not been written since they were truncated, and when that was.
+    #[serde(deserialize_with = "silt_core::envelope::bounded_map_since::<17, _, _, _>")]
+    emptied: OrdMap<TableId, Lsn>,
 }
 
 silt_core::settings! {
@@ -133,6 +137,7 @@ impl StateMachine {
             sources: OrdMap::new(),
             source_shares: SourceShares::default(),
             stagings: BTreeMap::new(),
+            emptied: OrdMap::new(),
             recent: RecentWrites::new(limits.recent_bytes),
             replies: Replies::new(limits.replies),
             expiry: (Lsn::ZERO, UnixMillis::ZERO),

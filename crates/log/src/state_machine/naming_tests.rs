@@ -18,7 +18,14 @@ fn schema(name: &str) -> Ddl {
 
 fn table(text: &str) -> Ddl {
     let schema = Schema::new(&[("k", ColumnType::Int)], 1);
-    Ddl::CreateTable { name: name(text), schema, tablets: None, if_not_exists: false, alias: Ddl::alias(0) }
+    Ddl::CreateTable {
+        name: name(text),
+        schema,
+        tablets: None,
+        if_not_exists: false,
+        alias: Ddl::alias(0),
+        is_from_the_past: false,
+    }
 }
 
 fn view(text: &str, over: &str) -> Ddl {
@@ -110,7 +117,7 @@ fn a_swap_that_lost_a_race_leaves_no_trace() {
 fn only_a_commit_with_premises_is_refused_when_its_ddl_would_do_nothing() {
     let mut script = Script::new();
     let Ddl::CreateTable { name, schema, tablets, alias, .. } = table("u") else { unreachable!() };
-    let create = Ddl::CreateTable { name, schema, tablets, alias, if_not_exists: true };
+    let create = Ddl::CreateTable { name, schema, tablets, alias, if_not_exists: true, is_from_the_past: false };
     let premises = Op::Expect(create.premises(&script.follower));
     let commit = || CommitRequest::of([premises.clone(), create.clone().into()]);
     assert_eq!([script.commit(commit()), script.commit(commit())], ["ok", "catalog changed"]);

@@ -215,7 +215,7 @@ fn is_command(mut words: StatementWords<'_>) -> bool {
     if words.eat_any(&["role", "user", "group", "owned", "default privileges", "schema", "sequence", "source"]) {
         return true;
     }
-    if words.eat("snapshot") {
+    if words.eat_any(&["snapshot", "unsaved tables"]) {
         return true;
     }
     // A column may be called `owner`, as in `RENAME owner TO keeper`, so the words must come right after the name.

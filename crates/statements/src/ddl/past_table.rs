@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::access::{Acl, Object, Privileges, RoleId, denied};
-use silt_core::catalog::{Catalog, Checkpoint, DepartedTable, Departure, KeptCheckpoint, Table};
+use silt_core::catalog::{Catalog, Checkpoint, DepartedRows, DepartedTable, Departure, KeptCheckpoint, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{
@@ -15,7 +15,7 @@ use silt_delta::checkpoint::Manifest;
 use silt_fold::load::TableLoader;
 use silt_history::copy_table;
 use silt_history::past::{visible_part, with_role};
-use silt_history::snapshots::{self, HeldSnapshot};
+use silt_history::snapshots::{self, Borrower, HeldSnapshot};
 use silt_log::ddl::wrong_kind;
 use silt_log::{Adoption, Ddl};
 use silt_sql::TimeZone;
@@ -200,7 +200,8 @@ impl PastStatement<'_> {
         };
         if !takes_rows_of(&present.schema, &table.schema) {
             let message = format!("the columns or constraints of \"{name}\" have changed since then");
-            return Err(advise_cloning(Error::invalid(SqlState::OUT_OF_SEQUENCE, message)));
+            let hint = "A clone lacks the writes since its snapshot. If columns or constraints were only added, drop them and try again.";
+            return Err(advise_cloning(Error::invalid(SqlState::OUT_OF_SEQUENCE, message)).with_hint(hint));
         }
         // A numbering that was restarted meanwhile would run into the rows that come back.
         for (column, old) in present.schema.columns.iter().zip(&table.schema.columns) {
@@ -234,10 +235,11 @@ impl PastStatement<'_> {
         self.adopt(origin, &table, name, Some(acl)).await.map(|()| is_in_doubt.then_some(notice))
     }
 
-    /// Finds out before any waiting whether the table could be created.
+    /// Finds out before any waiting whether the table could be created. Only this holds a new name to its limit.
     fn check_creatable(&self, name: &RelationName) -> Result<()> {
         let schema = Schema::new(&[("key", ColumnType::Int)], 1);
-        self.creation(name, schema).preview(&mut Catalog::clone(&self.now), self.role).map(drop)
+        let was_dropped = self.now.history.departed.contains_key(&Departure::Dropped(name.clone()));
+        self.creation(name, schema, was_dropped).preview(&mut Catalog::clone(&self.now), self.role).map(drop)
     }
 
     /// A checkpoint has only what is committed.
@@ -258,7 +260,7 @@ impl PastStatement<'_> {
 
     async fn hold(&self) -> Result<(HeldSnapshot, KeptCheckpoint)> {
         let context = &self.loader.context;
-        HeldSnapshot::take(&context.log, &format!("copy {:016x}", context.host.random.next_u64()), HELD_FOR).await
+        HeldSnapshot::take(&context.log, &Borrower::Copy.snapshot_name(context.host.random.next_u64()), HELD_FOR).await
     }
 
     async fn read(&self, checkpoint: Checkpoint, held: Option<HeldSnapshot>) -> Result<CopyOrigin> {
@@ -299,9 +301,9 @@ impl PastStatement<'_> {
         }
     }
 
-    fn creation(&self, name: &RelationName, schema: Schema) -> Ddl {
+    fn creation(&self, name: &RelationName, schema: Schema, is_from_the_past: bool) -> Ddl {
         let alias = self.workspace.writes().next_alias();
-        Ddl::CreateTable { name: name.clone(), schema, tablets: None, if_not_exists: false, alias }
+        Ddl::CreateTable { name: name.clone(), schema, tablets: None, if_not_exists: false, alias, is_from_the_past }
     }
 
     /// Creates an empty table like one of `then`. Each column's numbering goes on from where it was.
@@ -320,7 +322,7 @@ impl PastStatement<'_> {
                 });
             }
         }
-        self.workspace.push_ddl(self.creation(name, schema)).await.map(drop)
+        self.workspace.push_ddl(self.creation(name, schema, true)).await.map(drop)
     }
 
     /// With an `acl`, the table gets its comments back too.
@@ -375,5 +377,6 @@ fn lost(catalog: &Catalog, departed: &DepartedTable, name: &RelationName) -> Err
     let rest = last.map_or("no snapshot has the table".to_owned(), |(_, kept)| {
         format!("the last that has the table is {}, from which it can be cloned", snapshots::describe(history, kept))
     });
-    Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("the last rows of \"{name}\" could not be saved; {rest}"))
+    let why = if let DepartedRows::GivenUp(why) = &departed.rows { format!(" ({why})") } else { String::new() };
+    Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("the last rows of \"{name}\" could not be saved{why}; {rest}"))
 }

@@ -1,4 +1,5 @@
-//! `CREATE`, `ALTER` and `DROP SNAPSHOT`, and `VACUUM FULL`. No rollback could undo these, so they run outside any transaction.
+//! `CREATE`, `ALTER` and `DROP SNAPSHOT`, `DROP UNSAVED TABLES` and `VACUUM FULL`. No rollback could undo these, so they run outside
+//! any transaction.
 
 use std::time::Duration;
 
@@ -34,6 +35,7 @@ pub(super) enum SnapshotRequest {
         if_exists: bool,
         name: String,
     },
+    DropUnsaved,
     /// With no names, it is every table that the role owns.
     Vacuum(Vec<WrittenName>),
 }
@@ -53,6 +55,8 @@ pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<SnapshotRequest>> {
         }
     } else if tokens.eat("drop snapshot") {
         SnapshotRequest::Drop { if_exists: tokens.eat("if exists"), name: tokens.name()? }
+    } else if tokens.eat("drop unsaved tables") {
+        SnapshotRequest::DropUnsaved
     } else if tokens.eat("vacuum") {
         // The session has found `FULL` among the options, and no other changes anything here.
         if tokens.eat("(") {
@@ -97,6 +101,7 @@ pub(super) async fn perform(
         SnapshotRequest::Create { .. } => "CREATE SNAPSHOT",
         SnapshotRequest::Alter { .. } | SnapshotRequest::NoteBackup { .. } => "ALTER SNAPSHOT",
         SnapshotRequest::Drop { .. } => "DROP SNAPSHOT",
+        SnapshotRequest::DropUnsaved => "DROP UNSAVED TABLES",
         SnapshotRequest::Vacuum(_) => "VACUUM",
     };
     if !workspace.is_lone() {
@@ -122,6 +127,15 @@ pub(super) async fn perform(
             (propose(HistoryCommand::Renew { name, lifetime_ms }).await, None)
         }
         SnapshotRequest::NoteBackup { name } => (propose(HistoryCommand::NoteBackup { name }).await, None),
+        SnapshotRequest::DropUnsaved => {
+            let tables = catalog.history.unsaved().map(|(departed, _)| departed.stand_in).collect();
+            propose(HistoryCommand::GiveUp { tables, why: format!("{verb} gave them up") }).await?;
+            let names = catalog.history.unsaved().map(|(_, unsaved)| format!("\"{}\"", unsaved.table.name));
+            let names = Some(names.unique().join(", ")).filter(|names| !names.is_empty());
+            let notice =
+                names.map(|names| format!("the last drop or truncation of these can no longer be undone: {names}"));
+            return Ok(Defined::noting(verb, notice));
+        }
         SnapshotRequest::Drop { if_exists, name } => {
             (propose(HistoryCommand::Unname { name }).await, if_exists.then_some(SqlState::UNDEFINED_OBJECT))
         }

@@ -72,7 +72,10 @@ pub(super) async fn create_table(
         column.nullable &= !schema.key.contains(&column.id) && schema.version_column != Some(column.id);
     }
     let alias = workspace.writes().next_alias();
-    Ok((Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias }, constraints.checks))
+    Ok((
+        Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias, is_from_the_past: false },
+        constraints.checks,
+    ))
 }
 
 /// Keys are told apart by their bytes, and equal values may have different ones: `1` and `1.0` as `JSONB`, or `'a'` and `'a '` as

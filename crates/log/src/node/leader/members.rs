@@ -39,9 +39,15 @@ impl Members {
         self.heard.insert(report.member.name.clone(), (Instant::now(), report));
     }
 
-    /// Whether a process at another address has this member's name, and is still reporting.
-    pub fn has_twin(&self, member: &Member, down_after: Duration) -> bool {
-        self.heard.get(&member.name).is_some_and(|(at, it)| it.member.rpc != member.rpc && at.elapsed() < down_after)
+    /// Whether a process at another address has this member's name, and is still reporting. A new leader gives the one that the
+    /// catalog knows the time to be heard.
+    pub fn has_twin(&self, catalog: &Catalog, member: &Member, down_after: Duration) -> bool {
+        match self.heard.get(&member.name) {
+            Some((at, it)) => it.member.rpc != member.rpc && at.elapsed() < down_after,
+            None => catalog.members.get(&member.name).is_some_and(|known| {
+                known.rpc != member.rpc && known.state != MemberState::Down && self.silence(known) < down_after
+            }),
+        }
     }
 
     /// The latest report of each member that is not down, and whether there is one from them all.

@@ -263,9 +263,10 @@ impl LeaderContext {
     async fn hear(&self, report: Report) -> Result<()> {
         let member = report.member.clone();
         let voter_id = self.node.identity_file.cluster().and_then(|cluster| cluster.id_of(&member.name));
+        let catalog = self.node.applier.applied().state().catalog().clone();
         let is_name_taken = match voter_id.and_then(|voter_id| self.node.identity_file.claim(voter_id)) {
             Some(claim) => claim.address != member.rpc,
-            None => self.leadership.members.lock().has_twin(&member, self.node.settings.down_after),
+            None => self.leadership.members.lock().has_twin(&catalog, &member, self.node.settings.down_after),
         };
         if is_name_taken {
             return Err(Error::retry(format!("another node is {}", member.name)));

@@ -1,0 +1,96 @@
+//! Saves dropped and truncated tables for a checkpoint.
+//!
+//! Until then only the log has their last rows, so the checkpoint does not finish without them, however full the log is. There are
+//! three exceptions: history is off, an operator has given them up, or the store has lost something that they need.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use silt_core::catalog::{Catalog, Tablet};
+use silt_core::{Error, ErrorKind, Result, TableId};
+use silt_delta::checkpoint::{WrittenDeparted, write_departed};
+use silt_log::{CheckpointState, HistoryCommand, Maintenance};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::escalating_timeout;
+use super::lost_objects::LostObjects;
+use crate::Context;
+
+/// What the attempts at one checkpoint have found.
+#[derive(Default)]
+pub(super) struct DepartedSaver {
+    timeouts: u32,
+    /// When each table was first found damaged, by its stand-in.
+    damaged_since: BTreeMap<TableId, Instant>,
+}
+
+impl DepartedSaver {
+    /// Succeeds once the open checkpoint may finish.
+    pub async fn save(
+        &mut self,
+        context: &Context,
+        open: &CheckpointState,
+        allowed: Duration,
+        lost: &mut LostObjects,
+    ) -> Result<()> {
+        if open.catalog.history.unsaved().next().is_none() {
+            return Ok(());
+        }
+        let is_awaited = |Catalog { history, .. }: &Catalog| {
+            history.retention_ms > 0 && history.unsaved().any(|(departed, _)| departed.at < open.lsn)
+        };
+        let until_settled = async {
+            while is_awaited(&context.log.snapshot().await?.catalog) {
+                sleep(context.settings.scheduler_interval).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            outcome = self.try_saving(context, open, allowed, lost) => match outcome {
+                Err(error) if is_awaited(&context.log.snapshot().await?.catalog) => Err(error.context(
+                    "the log is kept for a dropped or truncated table, which DROP UNSAVED TABLES would give up",
+                )),
+                _ => Ok(()),
+            },
+            outcome = until_settled => outcome,
+        }
+    }
+
+    /// Saves those that it can, and fails unless that is all.
+    async fn try_saving(
+        &mut self,
+        context: &Context,
+        open: &CheckpointState,
+        allowed: Duration,
+        lost: &mut LostObjects,
+    ) -> Result<()> {
+        let Context { log, delta, store, settings, .. } = context;
+        let tablets = open.catalog.history.unsaved_tablets().into_values().map(|(_, tablet)| tablet.clone()).collect();
+        let is_unsaved = |catalog: &Catalog, it: &Tablet| catalog.history.unsaved_tablets().contains_key(&it.id);
+        match lost.remake(context, &open.catalog, tablets, is_unsaved).await {
+            // Dropping a table is how an operator gives up such a file. The rest is saved, in case the file is put back.
+            Err(error) if error.kind == ErrorKind::Corrupt => tracing::warn!(%error, "a departed table lacks a file"),
+            outcome => outcome?,
+        }
+
+        let allowed = escalating_timeout(allowed + settings.reply_timeout, self.timeouts);
+        let Ok(written) = timeout(allowed, write_departed(delta, store, &log.latest().catalog, open)).await else {
+            self.timeouts += 1;
+            return Err(Error::retry("saving it took too long"));
+        };
+        let WrittenDeparted { saved, failures } = written?;
+        if let Some((saved, manifest)) = saved {
+            context.fence().save_departed(saved, &manifest).await?;
+        }
+        for (&table, error) in failures.iter().filter(|(_, error)| error.kind == ErrorKind::Corrupt) {
+            // A store may hide an object for a moment.
+            if self.damaged_since.entry(table).or_insert_with(Instant::now).elapsed() >= settings.reply_timeout {
+                tracing::error!(%error, "a dropped or truncated table is damaged, so its last rows are given up");
+                let command = HistoryCommand::GiveUp { tables: BTreeSet::from([table]), why: error.message.clone() };
+                log.propose(Maintenance::History(command)).await?;
+            }
+        }
+        failures.into_values().next().map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,80 @@
+//! Which rows `UNDROP` and `BEFORE TRUNCATE` will bring back, after each statement of a commit.
+//!
+//! A drop or a truncation files the table's tablets by itself, unless they were born in the same entry. That is not always what its
+//! user means, so the commit corrects it with further edits:
+//!
+//! | after | is kept |
+//! |---|---|
+//! | `TRUNCATE` and `DROP` in one commit | the rows from before the commit, as the dropped table |
+//! | either, in the entry that loaded or restored the table | the rows that it was given |
+//! | `TRUNCATE` with no write since the last | the rows from before that last one |
+//! | `TRUNCATE`, `DROP` and `UNDROP` in turn | the truncated rows, for the table that has come back |
+
+use std::sync::Arc;
+
+use silt_core::TableId;
+use silt_core::catalog::{Catalog, DepartedTable, Departure, Edit, HistoryEdit};
+
+use super::StateMachine;
+
+impl StateMachine {
+    /// The edits that must follow one of a commit. `draft` is the catalog just before it, and the state machine's own is that before
+    /// the commit.
+    pub(super) fn departure_edits(&self, draft: &Catalog, edit: &Edit) -> Vec<Edit> {
+        let changes = match *edit {
+            Edit::TruncateTable { table } => self.after_truncation(draft, table),
+            Edit::DropTable { table } => self.after_drop(draft, table),
+            Edit::CommitLoad { load, table } => {
+                let manifest = draft.loads[&load].copy.as_ref().map(|copy| &copy.manifest);
+                let dropped = draft.history.departed.get(&Departure::Dropped(draft.tables[&table].name.clone()));
+                let returning = dropped.filter(|it| it.saved().is_some_and(|saved| Some(&saved.manifest) == manifest));
+                let is_new = !self.catalog.tables.contains_key(&table);
+                let inherited = returning.filter(|_| is_new).and_then(|dropped| truncation(draft, dropped.table));
+                let inherited = inherited.map(|old| Arc::new(DepartedTable { table, ..DepartedTable::clone(old) }));
+                Vec::from_iter(inherited.map(|it| (Departure::Truncated(table), Some(it))))
+            }
+            _ => Vec::new(),
+        };
+        changes.into_iter().map(|(key, to)| Edit::History(HistoryEdit::SetDeparted { key, to })).collect()
+    }
+
+    fn after_truncation(&self, draft: &Catalog, table: TableId) -> Changes {
+        let is_still_empty = self.emptied.get(&table).is_some_and(|&at| at < self.lsn);
+        let kept = match truncation(draft, table) {
+            Some(last) if is_still_empty => Some(last.clone()),
+            Some(last) if last.at == self.lsn || self.emptied.contains_key(&table) => None,
+            _ => self.unfiled(draft, table),
+        };
+        Vec::from_iter(kept.map(|it| (Departure::Truncated(table), Some(it))))
+    }
+
+    fn after_drop(&self, draft: &Catalog, table: TableId) -> Changes {
+        // Nobody has seen a table that this commit has created.
+        if !self.catalog.tables.contains_key(&table) || !draft.has_history(&draft.tables[&table]) {
+            return Vec::new();
+        }
+        let key = Departure::Dropped(draft.tables[&table].name.clone());
+        let namesake = draft.history.departed.get(&key).map(|dropped| dropped.table);
+        let unreachable = namesake.filter(|&namesake| truncation(draft, namesake).is_some());
+        let mut changes = Vec::from_iter(unreachable.map(|namesake| (Departure::Truncated(namesake), None)));
+        let (earlier, last) = (truncation(&self.catalog, table), truncation(draft, table));
+        let is_truncated_by_commit = last.map(|it| it.stand_in) != earlier.map(|it| it.stand_in);
+        let dropped = if is_truncated_by_commit { last.cloned() } else { self.unfiled(draft, table) };
+        changes.extend(dropped.map(|it| (key, Some(it))));
+        changes.extend(earlier.map(|it| (Departure::Truncated(table), Some(it.clone()))));
+        changes
+    }
+
+    /// The table as it is, if it is older than this commit but its tablets are too new for the edit to file them.
+    fn unfiled(&self, draft: &Catalog, id: TableId) -> Option<Arc<DepartedTable>> {
+        let table = &draft.tables[&id];
+        let is_passed_over = draft.has_history(table) && !draft.would_keep(self.lsn, table);
+        (is_passed_over && self.catalog.tables.contains_key(&id)).then(|| Arc::new(draft.departing(self.lsn, id)))
+    }
+}
+
+type Changes = Vec<(Departure, Option<Arc<DepartedTable>>)>;
+
+fn truncation(catalog: &Catalog, table: TableId) -> Option<&Arc<DepartedTable>> {
+    catalog.history.departed.get(&Departure::Truncated(table))
+}
