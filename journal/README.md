@@ -691,6 +691,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 
 **History and backups**
 - [History as kept checkpoints](kept-checkpoints.md): snapshots, clones, backups and erasure
+- [Rows that only the log has](rows-that-only-the-log-has.md): dropped tables and lost files, found again by a replay
+- [Sharing a backup](sharing-a-backup.md): two commands, or two clusters, at one place
 - [How long an erased row stays on nodes' disks](erasure-on-disks.md)
 - [The history of queries, and cancelling from another node](query-history.md)
 - [The console is a client](console.md)

@@ -2,7 +2,7 @@
 
 use silt_formats::Record;
 
-use crate::backup::{BACKUP_ENTRY, BackupEntry, ENTRIES, LINEAGE};
+use crate::backup::{BACKUP_ENTRY, BackupEntry, COPIES, ENTRIES, LINEAGE};
 
 #[test]
 fn backup() {
@@ -10,5 +10,6 @@ fn backup() {
         .envelope::<BackupEntry>(BACKUP_ENTRY)
         .envelope::<silt_core::Epoch>(LINEAGE)
         .constant("names", [silt_core::ObjectName::backup().as_str(), ENTRIES].join("+"))
+        .constant("copies", COPIES)
         .check();
 }

@@ -25,7 +25,7 @@ mod successor;
 mod table_copy;
 mod transfer;
 
-pub use self::backup::{Backup, BackupEntry};
+pub use self::backup::{Backup, BackupEntry, BackupSource, NewSnapshot, Pruned};
 pub use self::lost_cluster::LostCluster;
 pub use self::restore_point::RestorePoint;
 pub use self::table_copy::copy_table;

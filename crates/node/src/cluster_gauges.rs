@@ -25,7 +25,11 @@ pub(crate) async fn keep_measuring(log: &LogClient) -> Infallible {
         let lacking = catalog.tablets.values().filter(|tablet| lacks_one(tablet)).count();
         gauge!("silt_cluster_tablets_lacking_replicas").set(lacking as f64);
         gauge!("silt_cluster_backup_timestamp_seconds").set(catalog.history.backed_up_to.0 as f64 / 1000.0);
+        let is_unplaced = |tablet: &Tablet| tablet.replicas.iter().all(|name| catalog.is_inherited(name));
+        let unplaced = catalog.tablets.values().filter(|tablet| is_unplaced(tablet)).count();
+        gauge!("silt_cluster_tablets_unplaced").set(unplaced as f64);
         drop(catalog);
-        tokio::time::sleep(INTERVAL).await;
+        // `silt restore` is waiting for those.
+        tokio::time::sleep(if unplaced > 0 { INTERVAL / 20 } else { INTERVAL }).await;
     }
 }

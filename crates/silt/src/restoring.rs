@@ -20,6 +20,9 @@ pub async fn fill_store(backup: Store, snapshot: Option<u64>, store: &Store) -> 
     let (backup, transfer) = (Backup::new(backup), ObjectTransfer::new(Cores::threads()?));
     let (number, entry) = backup.choose(snapshot).await?;
     describe(&format!("Snapshot {number} of the backup"), &backup.point(&entry, &transfer).await?);
+    if entry.is_of_a_successor() {
+        println!("  It is of a cluster that was restored or copied from the one that made the earlier snapshots.");
+    }
     Ok(with_progress("Copying", &transfer, backup.restore(&entry, store, &Random::from_os(), &transfer)).await?)
 }
 

@@ -3,6 +3,7 @@
 //! Every call ends in bounded time. Bytes that are missing or short are [`Corrupt`](silt_core::ErrorKind::Corrupt),
 //! never empty (I7). A store that is away is [`Retry`](silt_core::ErrorKind::Retry).
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -51,6 +52,7 @@ pub struct Store {
     is_windowed: bool,
     received_bytes: Option<Arc<AtomicU64>>,
     permit: Option<WritePermit>,
+    aliases: Option<Arc<BTreeMap<ObjectName, ObjectName>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +84,7 @@ impl Store {
             is_windowed: false,
             received_bytes: None,
             permit: None,
+            aliases: None,
         }
     }
 
@@ -225,6 +228,11 @@ impl Store {
         Ok(version.is_some_and(|id| id != "null"))
     }
 
+    /// A handle that finds these objects under other names. Listings show those other names.
+    pub fn with_aliases(&self, aliases: BTreeMap<ObjectName, ObjectName>) -> Self {
+        Self { aliases: Some(Arc::new(aliases)), ..self.clone() }
+    }
+
     /// A whole object, which must exist.
     pub async fn get(&self, name: &ObjectName) -> Result<Bytes> {
         self.get_if_present(name).await?.ok_or_else(|| missing(name))
@@ -318,6 +326,7 @@ impl Store {
     }
 
     pub(crate) fn path(&self, name: &ObjectName) -> Path {
+        let name = self.aliases.as_ref().and_then(|aliases| aliases.get(name)).unwrap_or(name);
         self.prefix.parts().chain(Path::from(name.as_str()).parts()).collect()
     }
 

@@ -1,130 +1,131 @@
-//! Adding a snapshot to a backup, and dropping old ones.
+//! Adding a snapshot to a backup.
+//!
+//! A snapshot takes its number before it looks at anything else, and commits by a conditional put. So it is built on the entry just
+//! before it, and of two backups that overlap only one commits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_core::catalog::{Catalog, Checkpoint};
-use silt_core::{Epoch, Error, ErrorKind, ObjectName, Result, UnixMillis};
+use silt_core::catalog::Checkpoint;
+use silt_core::{Error, ErrorKind, ObjectName, Result, UnixMillis};
 use silt_delta::checkpoint::Manifest;
 use silt_store::{PutOutcome, Store};
 
-use super::{BACKUP_ENTRY, Backup, BackupEntry, Fingerprint, LINEAGE, entry_name, refusal};
+use super::{BACKUP_ENTRY, Backup, BackupEntry, Fingerprint, entry_name, is_of_a_cluster, number_of_copy, refusal};
 use crate::ObjectTransfer;
 use crate::soundness::{Expected, expected_by};
 
+/// A checkpoint to back up, which its cluster must keep meanwhile.
+pub struct BackupSource<'a> {
+    pub store: &'a Store,
+    /// What the cluster itself calls that store.
+    pub url: &'a str,
+    pub checkpoint: &'a Checkpoint,
+    /// Whether an operator says that the other copies of the cluster are gone, so that their snapshots are now this one's.
+    pub takes_over: bool,
+}
+
+/// A snapshot whose objects are all in the backup.
+pub struct NewSnapshot {
+    pub number: u64,
+    pub entry: BackupEntry,
+    pub copied_bytes: u64,
+    pub(super) keep: Option<NonZeroUsize>,
+}
+
 impl Backup {
-    /// Copies what it lacks of a checkpoint, which the cluster must keep meanwhile. Returns the entry to [commit](Self::commit), and
-    /// how many bytes were copied. A damaged object is never copied, so that it cannot come to displace a sound backup.
+    /// Copies what it lacks of a checkpoint. The caller then [commits](Self::commit) that, and [prunes](Self::prune) the backup to `keep`
+    /// snapshots. A damaged object is never copied, so that it cannot come to displace a sound backup.
     pub async fn copy(
         &self,
-        from: &Store,
-        checkpoint: &Checkpoint,
+        source: &BackupSource<'_>,
+        keep: Option<NonZeroUsize>,
         transfer: &ObjectTransfer,
-    ) -> Result<(BackupEntry, u64)> {
-        let manifest = Manifest::read_as_history(from, &transfer.cores, checkpoint).await?;
-        self.claim(&manifest.state.catalog).await?;
-        let present = self.sizes().await?;
-        let mut vouched = self.last_sound_entry().await?.map(|entry| entry.objects).unwrap_or_default();
-        vouched.retain(|name, fingerprint| present.get(name) == Some(&fingerprint.size_bytes));
+    ) -> Result<NewSnapshot> {
+        let (checkpoint, numbers) = (source.checkpoint, self.numbers().await?);
+        let (number, latest) = (numbers.last().map_or(1, |last| last + 1), self.last_sound_entry(&numbers).await?);
+        let manifest = Manifest::read_as_history(source.store, &transfer.cores, checkpoint).await?;
+        let mut entry = BackupEntry {
+            checkpoint: checkpoint.clone(),
+            at: manifest.state.at.unwrap_or(UnixMillis::ZERO),
+            objects: BTreeMap::new(),
+            copied_again: BTreeMap::new(),
+            frontier: latest.as_ref().map(|it| it.frontier.clone()).unwrap_or_default(),
+            ownership: self.claim(source, &manifest.state, latest.as_ref(), number).await?,
+        };
+        let (inherited, copied_before) = latest.map(|it| (it.objects, it.copied_again)).unwrap_or_default();
+        let (needed, present) = (expected_by(&manifest), self.sizes().await?);
+        for name in needed.keys().chain([&checkpoint.manifest]) {
+            let has_returned = !inherited.contains_key(name) && entry.frontier.has_passed(name);
+            let copier = if has_returned { Some(number) } else { copied_before.get(name).copied() };
+            entry.copied_again.extend(copier.map(|copier| (name.clone(), copier)));
+        }
 
-        let (mut objects, mut steps) = (BTreeMap::new(), Vec::new());
-        for (name, expected) in expected_by(&manifest) {
-            match vouched.get(&name) {
-                Some(&fingerprint) => drop(objects.insert(name, fingerprint)),
+        let (to, mut steps) = (self.store_of(&entry), Vec::new());
+        for (name, expected) in needed {
+            let size_bytes = present.get(&entry.stored_name(&name));
+            match inherited.get(&name).filter(|it| size_bytes == Some(&it.size_bytes)) {
+                Some(&fingerprint) => drop(entry.objects.insert(name, fingerprint)),
                 None => {
-                    let is_present = present.contains_key(&name);
-                    steps.push((expected.size_bytes(), self.copy_object(from, name, expected, is_present, transfer)));
+                    let is_present = size_bytes.is_some();
+                    steps.push((
+                        expected.size_bytes(),
+                        copy_object(source.store, &to, name, expected, is_present, transfer),
+                    ));
                 }
             }
         }
         let mut copied_bytes = 0;
         for (name, fingerprint, is_copied) in transfer.run(steps).await? {
             copied_bytes += if is_copied { fingerprint.size_bytes } else { 0 };
-            objects.insert(name, fingerprint);
+            entry.objects.insert(name, fingerprint);
         }
         let bytes = Bytes::from(manifest.encode());
-        objects.insert(checkpoint.manifest.clone(), Fingerprint::of(&bytes, &transfer.cores).await);
+        entry.objects.insert(checkpoint.manifest.clone(), Fingerprint::of(&bytes, &transfer.cores).await);
         copied_bytes += bytes.len() as u64;
-        self.store.put(&checkpoint.manifest, bytes).await?;
-        let at = manifest.state.at.unwrap_or(UnixMillis::ZERO);
-        Ok((BackupEntry { checkpoint: checkpoint.clone(), at, objects }, copied_bytes))
-    }
+        to.put(&checkpoint.manifest, bytes).await?;
 
-    /// Also says whether it was copied. One that an interrupted backup has left is only verified.
-    async fn copy_object(
-        &self,
-        from: &Store,
-        name: ObjectName,
-        expected: Arc<Expected>,
-        is_present: bool,
-        ObjectTransfer { cores, .. }: &ObjectTransfer,
-    ) -> Result<(ObjectName, Fingerprint, bool)> {
-        if is_present {
-            match expected.read(&self.store, cores, &name).await {
-                Err(damage) if damage.kind == ErrorKind::Corrupt => {
-                    self.store.delete(std::slice::from_ref(&name)).await?
-                }
-                left => return Ok((name, Fingerprint::of(&left?, cores).await, false)),
-            }
+        if keep.is_some() {
+            let catalog = &manifest.state.catalog;
+            let first_unfinished = catalog.jobs.keys().next().unwrap_or(&catalog.next.job);
+            entry.frontier.advance(catalog.epoch, *first_unfinished, checkpoint.lsn.next());
+            let of_other_clusters = present.keys().filter(|name| name.epoch() != Some(catalog.epoch));
+            of_other_clusters.chain(inherited.keys()).for_each(|name| entry.frontier.pass(name));
         }
-        let bytes = expected.read(from, cores, &name).await.map_err(|error| error.context("in the cluster's store"))?;
-        let (fingerprint, put) = futures::join!(Fingerprint::of(&bytes, cores), self.store.put(&name, bytes.clone()));
-        put.map(|()| (name, fingerprint, true))
+        Ok(NewSnapshot { number, entry, copied_bytes, keep })
     }
 
-    /// Makes the entry the latest snapshot, and returns its number.
-    pub async fn commit(&self, entry: &BackupEntry) -> Result<u64> {
+    /// Makes it the latest snapshot, unless another has been added since it began.
+    pub async fn commit(&self, NewSnapshot { number, entry, .. }: &NewSnapshot) -> Result<()> {
+        let overtaken = || Err(refusal("another backup to this place has just finished"));
+        let is_overtaken = async || Ok::<_, Error>(self.numbers().await?.last() > Some(number));
         let present = self.sizes().await?;
-        if let Some(name) = entry.objects.keys().find(|name| !present.contains_key(name)) {
+        if is_overtaken().await? {
+            return overtaken();
+        } else if let Some(name) = entry.stored_names().find(|name| !present.contains_key(name)) {
             return Err(Error::retry(format!("{name} has just been deleted from the backup; run it again")));
         }
-        let number = self.numbers().await?.last().map_or(1, |last| last + 1);
-        match self.store.put_if_absent(&entry_name(number), BACKUP_ENTRY.encode(entry).into()).await? {
-            PutOutcome::Won => Ok(number),
-            PutOutcome::Lost(_) => Err(refusal("another backup to this place has just finished")),
-        }
-    }
-
-    /// Drops all but the latest snapshots, and deletes the objects that those do not need. Returns how many it dropped. A backup
-    /// that is being copied meanwhile may lose objects, and then does not commit.
-    pub async fn keep_latest(&self, count: usize) -> Result<usize> {
-        let (present, numbers) = (self.sizes().await?, self.numbers().await?);
-        let (old, kept) = numbers.split_at(numbers.len().saturating_sub(count));
-        let mut needed = BTreeSet::new();
-        for &number in kept {
-            needed.extend(self.entry(number).await?.objects.into_keys());
-        }
-        self.store.delete(&Vec::from_iter(old.iter().copied().map(entry_name))).await?;
-        self.store.delete(&Vec::from_iter(present.into_keys().filter(|name| !needed.contains(name)))).await?;
-        Ok(old.len())
-    }
-
-    /// Refuses a place that is a cluster's store, or the backup of an unrelated cluster. Dropping snapshots would destroy either.
-    async fn claim(&self, catalog: &Catalog) -> Result<()> {
-        if self.store.get_if_present(&ObjectName::cluster()).await?.is_some() {
-            return Err(refusal("it is the store of a cluster"));
-        }
-        let lineage = catalog.ancestors.first().unwrap_or(&catalog.epoch);
-        match self.store.put_if_absent(&ObjectName::backup(), LINEAGE.encode(lineage).into()).await? {
-            PutOutcome::Lost(theirs)
-                if LINEAGE.decode_unless_damaged::<Epoch>(&theirs)?.is_some_and(|it| it != *lineage) =>
-            {
-                Err(refusal("it holds the backup of another cluster"))
+        match self.store.put_if_absent(&entry_name(*number), BACKUP_ENTRY.encode(entry).into()).await? {
+            // The number may have been free only because later backups had taken it, and dropped it again.
+            PutOutcome::Won if is_overtaken().await? => {
+                self.store.delete(&[entry_name(*number)]).await.and(overtaken())
             }
-            _ => Ok(()),
+            PutOutcome::Won => Ok(()),
+            PutOutcome::Lost(_) => overtaken(),
         }
     }
 
-    /// Of the objects that a job or a checkpoint named. Whatever else lies in the place is not the backup's.
-    async fn sizes(&self) -> Result<BTreeMap<ObjectName, u64>> {
+    /// By the names that they have here. Whatever else lies in the place is not the backup's.
+    pub(super) async fn sizes(&self) -> Result<BTreeMap<ObjectName, u64>> {
         let listed = self.store.list(&"".into()).await?.into_iter();
-        let ours = listed.filter(|it| it.name.epoch().is_some() && it.name.publisher().is_some());
+        let ours = listed.filter(|it| is_of_a_cluster(&it.name) || number_of_copy(&it.name).is_some());
         Ok(ours.map(|it| (it.name, it.size_bytes)).collect())
     }
 
-    async fn last_sound_entry(&self) -> Result<Option<BackupEntry>> {
-        for number in self.numbers().await?.into_iter().rev() {
+    async fn last_sound_entry(&self, numbers: &[u64]) -> Result<Option<BackupEntry>> {
+        for &number in numbers.iter().rev() {
             match self.entry(number).await {
                 Err(damage) if damage.kind == ErrorKind::Corrupt => {}
                 entry => return entry.map(Some),
@@ -132,4 +133,24 @@ impl Backup {
         }
         Ok(None)
     }
+}
+
+/// Also says whether it was copied. One that an interrupted backup has left is only verified.
+async fn copy_object(
+    from: &Store,
+    to: &Store,
+    name: ObjectName,
+    expected: Arc<Expected>,
+    is_present: bool,
+    ObjectTransfer { cores, .. }: &ObjectTransfer,
+) -> Result<(ObjectName, Fingerprint, bool)> {
+    if is_present {
+        match expected.read(to, cores, &name).await {
+            Err(damage) if damage.kind == ErrorKind::Corrupt => to.delete(std::slice::from_ref(&name)).await?,
+            left => return Ok((name, Fingerprint::of(&left?, cores).await, false)),
+        }
+    }
+    let bytes = expected.read(from, cores, &name).await.map_err(|error| error.context("in the cluster's store"))?;
+    let (fingerprint, put) = futures::join!(Fingerprint::of(&bytes, cores), to.put(&name, bytes.clone()));
+    put.map(|()| (name, fingerprint, true))
 }

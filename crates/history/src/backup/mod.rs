@@ -4,12 +4,15 @@
 //! silt-backup           says whose backup this is
 //! snapshots/{n}         an entry: a manifest's name, and the size and checksum of each object that it needs
 //! {epoch}/…             those objects, under the names that the cluster gave them
+//! again/{n}/{epoch}/…   those that snapshot n needed after an earlier one had [let them go](pruning)
 //! ```
 //!
 //! A name is never reused, so an object that is there need not be copied. An entry is put last and deleted first, so whenever a
 //! backup is interrupted, each entry has all its objects.
 
 mod adding;
+mod ownership;
+mod pruning;
 mod restoring;
 
 use std::collections::BTreeMap;
@@ -20,11 +23,15 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::Checkpoint;
 use silt_core::envelope::Format;
 use silt_core::error::SqlState;
-use silt_core::{Error, ObjectName, Result, UnixMillis};
+use silt_core::{Epoch, Error, ObjectName, Result, UnixMillis};
 use silt_delta::checkpoint::Manifest;
 use silt_host::Cores;
 use silt_store::Store;
 
+pub use self::adding::{BackupSource, NewSnapshot};
+use self::ownership::Ownership;
+use self::pruning::Frontier;
+pub use self::pruning::Pruned;
 use crate::ObjectTransfer;
 use crate::check::Findings;
 use crate::restore_point::write_moment;
@@ -33,6 +40,7 @@ pub(crate) const BACKUP_ENTRY: Format = Format { name: "an entry of a backup", m
 /// The epoch of the first cluster of those that were restored one from another.
 pub(crate) const LINEAGE: Format = Format { name: "the lineage of a backup", magic: *b"SLIN" };
 pub(crate) const ENTRIES: &str = "snapshots";
+pub(crate) const COPIES: &str = "again";
 
 pub struct Backup {
     store: Store,
@@ -44,6 +52,40 @@ pub struct BackupEntry {
     pub checkpoint: Checkpoint,
     at: UnixMillis,
     objects: BTreeMap<ObjectName, Fingerprint>,
+    /// The objects that are not under their own names, each with the number of the snapshot that copied it.
+    #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+    copied_again: BTreeMap<ObjectName, u64>,
+    #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+    frontier: Frontier,
+    #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+    ownership: Ownership,
+}
+
+impl BackupEntry {
+    /// That of the cluster that made it.
+    fn epoch(&self) -> Epoch {
+        self.checkpoint.manifest.epoch().unwrap_or(Epoch(0))
+    }
+
+    fn stored_name(&self, name: &ObjectName) -> ObjectName {
+        let copy = |number| format!("{COPIES}/{number:08}/{name}").as_str().into();
+        self.copied_again.get(name).map_or_else(|| name.clone(), copy)
+    }
+
+    fn stored_names(&self) -> impl Iterator<Item = ObjectName> {
+        self.objects.keys().map(|name| self.stored_name(name))
+    }
+}
+
+/// The snapshot in the name of an object that was copied again.
+fn number_of_copy(stored: &ObjectName) -> Option<u64> {
+    let (number, name) = stored.as_str().strip_prefix(COPIES)?.strip_prefix('/')?.split_once('/')?;
+    number.parse().ok().filter(|_| is_of_a_cluster(&name.into()))
+}
+
+/// Whether a job or a checkpoint gave this name.
+fn is_of_a_cluster(name: &ObjectName) -> bool {
+    name.epoch().is_some() && name.publisher().is_some()
 }
 
 impl std::fmt::Display for BackupEntry {
@@ -99,8 +141,19 @@ impl Backup {
     }
 
     async fn entry(&self, number: u64) -> Result<BackupEntry> {
+        let dropped = || Error::retry(format!("another backup has just dropped snapshot {number}; run it again"));
+        self.entry_if_present(number).await?.ok_or_else(dropped)
+    }
+
+    async fn entry_if_present(&self, number: u64) -> Result<Option<BackupEntry>> {
         let name = entry_name(number);
-        BACKUP_ENTRY.decode(&self.store.get(&name).await?).map_err(|error| error.context(&name))
+        let decode = |bytes: Bytes| BACKUP_ENTRY.decode(&bytes).map_err(|error| error.context(&name));
+        self.store.get_if_present(&name).await?.map(decode).transpose()
+    }
+
+    /// The backup as a store that has a snapshot's objects under their own names.
+    fn store_of(&self, entry: &BackupEntry) -> Store {
+        self.store.with_aliases(entry.copied_again.keys().map(|name| (name.clone(), entry.stored_name(name))).collect())
     }
 
     async fn read(&self, name: &ObjectName, expected: Fingerprint, cores: &Cores) -> Result<Bytes> {
@@ -115,7 +168,9 @@ impl Backup {
     pub async fn check(&self, transfer: &ObjectTransfer) -> Result<Findings> {
         let (mut findings, mut objects) = (Findings::default(), BTreeMap::new());
         for number in self.numbers().await? {
-            objects.extend(findings.note(self.entry(number).await)?.into_iter().flat_map(|entry| entry.objects));
+            if let Some(entry) = findings.note(self.entry(number).await)? {
+                objects.extend(entry.stored_names().zip(entry.objects.values().copied()));
+            }
         }
         let reads = objects
             .iter()
@@ -124,8 +179,12 @@ impl Backup {
             findings.note(outcome)?;
         }
         if findings.problems.is_empty() {
-            let manifest = Manifest::read(&self.store, &self.choose(None).await?.1.checkpoint).await?;
-            findings.check_rows(&self.store, &manifest, transfer).await?;
+            let (_, latest) = self.choose(None).await?;
+            let store = self.store_of(&latest);
+            findings.check_rows(&store, &Manifest::read(&store, &latest.checkpoint).await?, transfer).await?;
+            let name = ObjectName::backup();
+            let decode = |bytes: Bytes| LINEAGE.decode::<Epoch>(&bytes).map_err(|error| error.context(&name));
+            findings.note(self.store.get(&name).await.and_then(decode))?;
         }
         Ok(findings)
     }

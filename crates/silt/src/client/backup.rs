@@ -5,7 +5,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use silt_core::KeyHash;
-use silt_history::{Backup, ObjectTransfer};
+use silt_history::snapshots::Borrower;
+use silt_history::{Backup, BackupSource, ObjectTransfer, Pruned};
 use silt_host::Cores;
 
 use super::lent_snapshot::ClusterAccess;
@@ -19,6 +20,9 @@ pub struct BackupOptions {
     /// Afterwards, drop all but so many of the backup's snapshots [default: keep all]
     #[arg(long, value_name = "N")]
     keep: Option<NonZeroUsize>,
+    /// This cluster has replaced the one that made the backup, so that one's snapshots are now its own to drop
+    #[arg(long)]
+    take_over: bool,
     #[command(flatten)]
     cluster: ClusterAccess,
 }
@@ -32,23 +36,36 @@ impl BackupOptions {
         crate::process::keep_files_private();
         let (place, transfer) = (self.cluster.open_beside(&self.to)?, ObjectTransfer::new(Cores::threads()?));
         // Backups to one place share a name, so that a later one stops an earlier, and frees what a killed one has left.
-        let name = format!("backup {:016x}", KeyHash::of(place.address().as_bytes()).0);
+        let name = Borrower::Backup.snapshot_name(KeyHash::of(place.address().as_bytes()).0);
         let (backup, snapshot) = (Backup::new(place), self.cluster.borrow_snapshot(name).await?);
         let work = async {
             let began = Instant::now();
-            let copying = backup.copy(&snapshot.store, &snapshot.checkpoint, &transfer);
-            let (entry, copied_bytes) = with_progress("Copying", &transfer, copying).await?;
+            let source = BackupSource {
+                store: &snapshot.store,
+                url: &snapshot.store_url,
+                checkpoint: &snapshot.checkpoint,
+                takes_over: self.take_over,
+            };
+            let copied = with_progress("Copying", &transfer, backup.copy(&source, self.keep, &transfer)).await;
+            // If a later backup has taken the snapshot away, that is the reason for whatever the copy has met.
             snapshot.renew().await?;
-            let number = backup.commit(&entry).await?;
+            let new = copied?;
+            backup.commit(&new).await?;
             let seconds = began.elapsed().as_secs_f64();
-            println!("Snapshot {number} of the backup goes up to {entry}.");
-            println!("Copied {} in {seconds:.1} s.", megabytes(copied_bytes));
+            println!("Snapshot {} of the backup goes up to {}.", new.number, new.entry);
+            println!("Copied {} in {seconds:.1} s.", megabytes(new.copied_bytes));
             if let Err(error) = snapshot.note_backed_up().await {
                 eprintln!("warning: the backup is good, but the cluster's metrics do not know of it: {error:#}");
             }
-            if let Some(keep) = self.keep {
-                let dropped = backup.keep_latest(keep.get()).await.context("the older snapshots were not dropped")?;
+            let pruned = backup.prune(&new).await.context("the older snapshots were not dropped")?;
+            if let Some(Pruned { dropped, spared }) = pruned {
                 println!("Older snapshots dropped: {dropped}.");
+                if spared > 0 {
+                    eprintln!(
+                        "warning: {spared} more were kept, because another copy of this cluster made them. If that one is gone \
+                         for good, run this once with --take-over"
+                    );
+                }
             }
             Ok(())
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use silt_delta::checkpoint::Manifest;
 use silt_history::check::Findings;
+use silt_history::snapshots::Borrower;
 use silt_history::{Backup, ObjectTransfer};
 use silt_host::{Cores, Random};
 
@@ -43,7 +44,7 @@ impl CheckOptions {
 
     /// Checks the tables as they are now, and then the objects that only named snapshots have.
     async fn check_cluster(&self, transfer: &ObjectTransfer) -> Result<Findings> {
-        let borrowing = self.cluster.borrow_snapshot(format!("check {:016x}", Random::from_os().next_u64()));
+        let borrowing = self.cluster.borrow_snapshot(Borrower::Check.snapshot_name(Random::from_os().next_u64()));
         let snapshot = match tokio::time::timeout(CHECKPOINT_PATIENCE, borrowing).await {
             Ok(snapshot) => snapshot?,
             Err(_) => {

@@ -33,6 +33,8 @@ pub struct LentSnapshot<'a> {
     name: String,
     pub checkpoint: Checkpoint,
     pub store: Store,
+    /// What the cluster's nodes call that store.
+    pub store_url: String,
 }
 
 fn checkpoint_in(row: &Row) -> Checkpoint {
@@ -77,7 +79,7 @@ impl ClusterAccess {
             }
         };
         let store = open_existing(&place, &variables).context("cannot reach the cluster's store; give --store")?;
-        Ok(LentSnapshot { access: self, name, checkpoint: checkpoint_in(row), store })
+        Ok(LentSnapshot { access: self, name, checkpoint: checkpoint_in(row), store, store_url: row.get(2) })
     }
 
     /// Nothing if the name is taken.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use silt_core::catalog::{MemberState, Role};
@@ -15,6 +15,7 @@ use crate::process::POLL_INTERVAL;
 
 /// Long enough for delta nodes to rebuild a full delta from a slow store.
 const UP_TIMEOUT: Duration = Duration::from_secs(300);
+const PLACEMENT_PAUSE: Duration = Duration::from_secs(1);
 const SQL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Waits until each of these is up and, if it is a query node, answers SQL. Fails as soon as one of them dies.
@@ -37,6 +38,24 @@ pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
         ready = FuturesUnordered::from_iter(nodes.iter().map(wait)).try_collect() => ready,
         stopped = until_the_log_has_stopped(nodes) => bail!(stopped.failure("has stopped")),
     }
+}
+
+/// Waits until the delta nodes of a restored cluster have taken on the tablets of those that only the old cluster had. It asks for a
+/// metric, because a restored cluster may have a password that this folder lacks.
+pub async fn wait_until_placed(nodes: &[Daemon]) -> Result<()> {
+    let Some(asked) = nodes.iter().find(|node| node.role == Some(Role::Query)) else { return Ok(()) };
+    let unplaced = async || asked.metric("silt_cluster_tablets_unplaced").await;
+    if unplaced().await.is_none_or(|count| count == 0.0) {
+        return Ok(());
+    }
+    let deadline = Instant::now() + UP_TIMEOUT;
+    while unplaced().await != Some(0.0) {
+        ensure!(Instant::now() < deadline, "some tables still have no delta node after {UP_TIMEOUT:?}");
+        sleep(POLL_INTERVAL).await;
+    }
+    // A node that is given a tablet is `starting` again from a moment later, until it has that.
+    sleep(PLACEMENT_PAUSE).await;
+    wait_until_up(nodes).await
 }
 
 /// Log nodes may be up for a moment before they find that the store is not theirs. Without most of them, no other node comes up.

@@ -64,6 +64,10 @@ impl ScaleCommand {
         plan.resized(tier, nodes)?;
         note_start(&plan, tier, nodes)?;
         let settled = settled_nodes(&plan, tier);
+        if *tier == Tier::Delta && nodes > plan.delta_nodes {
+            // A node that is still draining may have nowhere else to send its tablets.
+            set_node_count(&mut plan, tier, nodes).await?;
+        }
         bring_back(&plan, tier, nodes).await?;
         match tier {
             Tier::Query(_) => drain_query_nodes(&plan, tier, nodes).await?,

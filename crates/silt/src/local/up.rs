@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::daemon::{self, Daemon};
 use super::plan::{AutoscaleRange, ClusterSpec, LOG_NODES, MOST_DELTA_NODES, MOST_QUERY_NODES, Tier};
-use super::readiness::wait_until_up;
+use super::readiness::{wait_until_placed, wait_until_up};
 use super::source_key;
 use super::{ClusterDir, DOWN_GRACE, scale};
 use crate::process::{self, POLL_INTERVAL, PREDECESSOR_WAIT};
@@ -150,6 +150,7 @@ impl Up {
         daemon::start_all(&plan.all_nodes()).await?;
         scale::bring_back(&plan, &Tier::Delta, plan.delta_nodes).await?;
         wait_until_up(&plan.all_nodes()).await?;
+        wait_until_placed(&plan.all_nodes()).await?;
         // The file takes this build's version only now. Had the nodes refused their data, an older build would need it.
         plan.save()?;
         if let Some(nodes) = self.delta_nodes.filter(|&nodes| nodes < plan.delta_nodes) {

@@ -1,0 +1,29 @@
+# Sharing a backup
+
+A place has only conditional puts, listings and deletes, and a command may be paused or killed anywhere. Only the chosen options were built.
+
+## Two commands at once
+
+[H-12](bugs/h-12-two-backups-at-once.md) showed one order that spoils a backup. Taking the number first mends that one. It leaves another: a delete that is delayed
+reaches a file that a later snapshot needs, because `UNDROP` has brought it back.
+
+| option | |
+|---|---|
+| A lock with a lease | A delete that is already on its way outlasts any lease. |
+| A list of what is about to be deleted | A later backup cannot know whether its author is dead, so it would wait for ever. |
+| Every object gets its snapshot's number in its name | Safe, but an operator could no longer find an object by its name. |
+| **Each entry has a frontier, and only a file that returns from behind it gets a new name** | Chosen. |
+
+## Two clusters
+
+[H-7](bugs/h-7-a-rehearsal-replaces-the-backup.md) showed a rehearsal that backed up after the original had gone on. The LSN at which it was restored tells that.
+But a rehearsal that backs up *first* looks exactly like a replacement.
+
+| option | |
+|---|---|
+| Compare only that LSN | Such a rehearsal would drop every real snapshot, and the original would be refused. |
+| Every restored cluster needs a flag | Safe, but a scheduled backup would fail just after a disaster, when it matters most. |
+| **It may add, and needs the flag only to drop the other's snapshots and shut it out** | Chosen. |
+
+**What is left.** Until the original backs up again, such a rehearsal's snapshot is the latest. A restore says that it is of a restored cluster.
+And if nobody takes over, an old cluster that returns can add a snapshot, after which its replacement is refused until the flag is given. No snapshot is destroyed in either case.

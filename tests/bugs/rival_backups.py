@@ -1,0 +1,99 @@
+"""Several clusters, or several commands, that back up to one place."""
+
+import contextlib
+import os
+import tempfile
+import threading
+from pathlib import Path
+
+import disks
+from backups_cases import finish, start
+from harness import Cluster, case, outcome
+from operator_cases import SMALL, Restored, run
+
+
+def back_up(cluster, place, *options):
+    return finish(start("backup", "--dir", cluster.dir, "--to", place, *options))
+
+
+def numbers(place):
+    return sorted(int(name) for name in os.listdir(f"{place}/snapshots"))
+
+
+@contextlib.contextmanager
+def original_and_restored():
+    with Cluster(*SMALL) as original, tempfile.TemporaryDirectory() as place:
+        run(original.connect(), "CREATE TABLE t (v TEXT PRIMARY KEY)", "INSERT INTO t VALUES ('first')", "CHECKPOINT")
+        original.silt("backup", "--to", place)
+        with Restored("--from", place) as restored:
+            run(restored.connect(), "UPDATE t SET v = 'restored'", "CHECKPOINT")
+            yield original, restored, place
+
+
+def check_restores_as(place, values):
+    code, said = finish(start("check", "--from", place))
+    assert code == 0, f"the check says: {said}"
+    with Restored("--from", place) as new:
+        got = outcome(new.connect(), "SELECT v FROM t ORDER BY v")
+        assert got == [(value,) for value in values], f"the backup restores as {got}"
+
+
+@case
+def a_rehearsal_that_backs_up_first_drops_nothing_and_does_not_shut_out_the_original():
+    with original_and_restored() as (original, rehearsal, place):
+        back_up(rehearsal, place, "--keep", 1)
+        assert 1 in numbers(place), "the rehearsal has dropped the original's only snapshot"
+        original.connect().execute("INSERT INTO t VALUES ('second')")
+        codes = [back_up(cluster, place, "--keep", 1)[0] for cluster in (original, rehearsal)]
+        assert codes == [0, 1], f"the original and then the rehearsal exited with {codes}"
+        check_restores_as(place, ["first", "second"])
+
+
+@case
+def a_cluster_that_has_replaced_another_backs_up_to_its_place_and_takes_it_over():
+    with original_and_restored() as (original, successor, place):
+        code, said = back_up(successor, place, "--keep", 1)
+        assert code == 0 and "--take-over" in said, f"the successor's backup says: {said}"
+        code, said = back_up(successor, place, "--keep", 1, "--take-over")
+        assert code == 0 and numbers(place) == [3], f"the place has {numbers(place)} after: {said}"
+        assert back_up(original, place)[0] == 1, "the old cluster can still add to the place"
+        check_restores_as(place, ["restored"])
+
+
+@case
+def deletes_that_are_delayed_do_not_reach_a_file_that_a_later_snapshot_needs():
+    """The file leaves the backup with its dropped table, and returns by `UNDROP` while that delete is on its way."""
+    place, holds, goes = "s3://silt/backup", threading.Event(), threading.Event()
+
+    def hold_the_delete(request):
+        if request.command in ("POST", "DELETE") and ".parquet" in f"{request.path}{request.body}":
+            holds.set()
+            goes.wait()
+
+    with disks.Store() as store, Cluster(*SMALL, "--set", "query_history.retention=0s") as cluster:
+        db = cluster.connect()
+        run(db, "CREATE TABLE t (v TEXT PRIMARY KEY)", "INSERT INTO t VALUES ('first')", "CHECKPOINT")
+        assert back_up(cluster, place)[0] == 0
+        db.execute("DROP TABLE t")
+        store.hook = hold_the_delete
+        first = start("backup", "--dir", cluster.dir, "--to", place, "--keep", 1)
+        assert holds.wait(60)
+        db.execute("UNDROP TABLE t")
+        assert back_up(cluster, place)[0] == 0
+        goes.set()
+        finish(first)
+        check_restores_as(place, ["first"])
+        db.execute("DROP TABLE t")
+        assert back_up(cluster, place, "--keep", 1)[0] == 0
+        left = [key for key in store.keys("backup/") if key.endswith(".parquet")]
+        assert not left, f"the backup keeps {left} for no snapshot"
+
+
+@case
+def damage_to_the_mark_of_a_backup_is_found_and_lets_no_stranger_in():
+    with Cluster(*SMALL) as owner, Cluster(*SMALL) as stranger, tempfile.TemporaryDirectory() as place:
+        owner.silt("backup", "--to", place)
+        Path(place, "silt-backup").write_bytes(b"damaged")
+        assert back_up(stranger, place, "--keep", 1)[0] == 1, "another cluster has backed up there"
+        code, said = finish(start("check", "--from", place))
+        assert code == 1 and "silt-backup" in said, f"the check says: {said}"
