@@ -25,6 +25,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Proving a mirror](proving-a-mirror.md): a witness for PostgreSQL's history, and a look before every commit
 - [Following MySQL](following-mysql.md): GTIDs in one number, and DDL that is not parsed
 - [Following Kafka](following-kafka.md): offsets in the log, and what partitions and repeats do to large values
+- [Ordering Kafka's records](ordering-kafka.md): a merge, marks and recent keys
 - [The speed of sources](speed-of-sources.md): against pg_recvlogical, and 800 at once
 - [Reading `COPY`](copy-and-buffers.md), and [a session that nothing can hurt](sessions.md)
 - The log: [recovery](log-recovery.md), [admission](log-admission.md) and [speed](log-speed.md)
@@ -282,6 +283,34 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [F-173: A column that was listed twice could not be a key](bugs/f-173-a-column-listed-twice-as-a-key.md)
 - [F-175: Two ambiguous names were taken](bugs/f-175-two-ambiguous-names-are-taken.md)
 - [F-176 to F-178: A computed `CHAR` in `USING`, and two names that are refused (open)](bugs/f-176-what-an-attack-on-merged-names-found.md)
+- [A-250: An update turned a large array of enums or addresses, or a `varbit`, into null](bugs/a-250-more-large-values-become-null.md)
+- [A-251: In a compacted topic, a source that was behind kept an old large value](bugs/a-251-compaction-hides-a-large-value.md)
+- [A-252: A renamed column lost large values, and gave older rows its default](bugs/a-252-a-renamed-column.md)
+- [A-253: Rows that moved along a deferrable key were lost](bugs/a-253-a-deferrable-key.md)
+- [A-254: With a replica identity that is not the key, a delete removed the wrong row](bugs/a-254-a-made-up-key.md)
+- [A-255: A `TRUNCATE` of one table emptied all that shared its topic](bugs/a-255-a-truncate-of-a-shared-topic.md)
+- [A-256: Rows that went between two tries at the first snapshot stayed](bugs/a-256-a-snapshot-begins-again.md)
+- [A-257: A `TIME` without a schema was read in the wrong unit](bugs/a-257-a-time-in-the-wrong-unit.md)
+- [A-259: The lag was under a second while an open transaction held up a partition](bugs/a-259-lag-behind-an-open-transaction.md)
+- [A-260: Debezium changed MySQL's large unsigned numbers and early dates](bugs/a-260-two-settings-for-mysql.md)
+- [A-262: Records that expired during the copy after a `TRUNCATE` were missed](bugs/a-262-a-gap-in-a-truncates-copy.md)
+- [A-265: Many Kafka shards with large batches took a node past its memory](bugs/a-265-unpacked-batches-fill-a-node.md)
+- [A-266: A `RECOPY` never ended while another table was often truncated](bugs/a-266-truncates-restart-a-copy.md)
+- [C-3: A delete that compaction had forgotten was missed](bugs/c-3-a-forgotten-delete.md)
+- [C-4: Deleted rows came back after a crash of Kafka Connect](bugs/c-4-repeats-bring-rows-back.md)
+- [C-8: A Kafka shard's older rows lacked a new column's default](bugs/c-8-a-shard-lacks-a-default.md)
+- [I-1, A-258, A-261 and C-2: what Debezium's records do not tell](bugs/i-1-what-records-do-not-tell.md)
+- [I-2: An update of a replica identity's column turned a large array into null](bugs/i-2-an-identity-hides-an-array.md)
+- [I-5: A Connect worker's clock decided what a `TRUNCATE` removed](bugs/i-5-a-clock-decides-a-truncate.md)
+- [I-8: A fresh update was taken for a repeat](bugs/i-8-an-update-is-taken-for-a-repeat.md)
+- [Y-1: A key that moved to another partition got its old changes last](bugs/y-1-a-moved-key-gets-old-changes-last.md)
+- [Y-11: Records that Kafka deleted from an awaited topic were missed](bugs/y-11-a-gap-in-an-awaited-topic.md)
+- [Y-20: A crash between the halves of a change of key stopped the source](bugs/y-20-a-crash-between-two-halves.md)
+- [Y-21: A database that had gone back was followed in silence](bugs/y-21-a-database-goes-back.md)
+- [Y-22: A broker that was restored from its disk was followed in silence](bugs/y-22-a-restored-broker.md)
+- [Y-3: A column that became a text or a float kept its old type](bugs/y-3-values-are-changed-to-fit.md)
+- [Y-6: Rows that traded keys got each other's large values](bugs/y-6-traded-keys-trade-large-values.md)
+- [Y-8: Adding a table again turned a newer column's defaults into nulls](bugs/y-8-a-default-becomes-null.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

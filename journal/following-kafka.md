@@ -2,6 +2,7 @@
 
 [A source from Kafka](../docs/kafka.md) shares its transactions, its look-ups of large values, its hidden copies and its fencing with [PostgreSQL's](copies-that-mend.md).
 What is new is that a topic is many streams that are not in step, and that its writer may repeat itself.
+Its choices on repeats and on `TRUNCATE` were [later replaced](ordering-kafka.md).
 
 ## What Debezium really wrote
 

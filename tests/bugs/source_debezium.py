@@ -1,5 +1,6 @@
 """A source follows what a real Debezium writes to a real Kafka."""
 
+import json
 import pathlib
 import random
 import threading
@@ -106,6 +107,23 @@ def a_shop_is_followed_through_large_values_and_ddl():
         owner.execute(f"UPDATE big SET f = {LARGE.format('array_agg(random())')} WHERE id = 1; UPDATE big SET n = 2 WHERE id = 1")
         assert happens(lambda: state(client)[0] == "failed", 60), "a large array of floats became null in silence"
         assert "big.f" in state(client)[1] and "REPLICA IDENTITY FULL" in state(client)[1], state(client)
+
+
+@case
+def a_snapshot_of_some_rows_removes_no_others():
+    with Origin() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
+        owner, client = origin.owner(), cluster.connect()
+        owner.execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 9), 0")
+        owner.execute("CREATE TABLE signals (id text PRIMARY KEY, type text, data text)")
+        connect.capture(origin, "a", {"signal.data.collection": "public.signals"})
+        follow(client, broker, ["a.public.t"])
+        expect_mirror(client, owner, "t")
+        for kind in "blocking", "incremental":
+            owner.execute("ALTER TABLE t ALTER n TYPE int USING n + (id = 1)::int")
+            asked = {"type": kind, "data-collections": ["public.t"]}
+            condition = {"data-collection": "public.t", "filter": "SELECT * FROM t WHERE " * (kind == "blocking") + "id = 1"}
+            owner.execute("INSERT INTO signals VALUES (%s, 'execute-snapshot', %s)", [kind, json.dumps(asked | {"additional-conditions": [condition]})])
+            expect_mirror(client, owner, "t")
 
 
 @case

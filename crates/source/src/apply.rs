@@ -125,7 +125,7 @@ impl<'a> ChangeApplier<'a> {
         Ok(transaction)
     }
 
-    /// Whether the changes so far leave a row with the key of this one.
+    /// Whether the changes so far leave a row like this one, whose nulls match anything.
     pub async fn has_row(&mut self, place: usize, row: &SentRow) -> Result<bool> {
         let transaction = self.take_settled().await?;
         let workspace = self.open.insert(transaction).workspace();
@@ -134,6 +134,10 @@ impl<'a> ChangeApplier<'a> {
         MirrorChanges::new(self.run, &table_in(workspace, table.target()).await?, &table.origin)?
             .finds(workspace, row)
             .await
+    }
+
+    pub fn put_back(&mut self, transaction: Transaction) {
+        self.open = Some(transaction);
     }
 
     /// They go with the next commit.

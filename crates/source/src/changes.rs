@@ -107,18 +107,25 @@ impl MirrorRows {
 pub(crate) struct SentChange {
     pub old: Option<SentRow>,
     pub new: Option<SentRow>,
-    /// Whether it may have been sent before, and its row deleted since. If so, it does nothing when that row is missing.
-    pub may_be_repeat: bool,
 }
 
 impl SentChange {
     pub fn new(old: Option<SentRow>, new: Option<SentRow>) -> Self {
-        Self { old, new, may_be_repeat: false }
+        Self { old, new }
     }
 }
 
 /// PostgreSQL moves the largest values out of a row of over 2 kB. It would take dozens of values for one this short to be among them.
 const NEVER_LARGE_BYTES: usize = 100;
+/// Where Debezium usually has a stand-in, a null is doubted only after a value that would take half of such a row.
+const SURELY_LARGE_BYTES: usize = 1000;
+
+/// Debezium has one for these arrays, but not for others that look the same in a record, such as those of enums or addresses.
+fn usually_has_stand_in(ty: ColumnType) -> bool {
+    use ColumnType::*;
+    matches!(ty, Array(_))
+        && matches!(ty.item(), Text | Varchar { .. } | Char { .. } | Json | Jsonb | Bytea | Uuid | Int | BigInt | Date)
+}
 
 /// The text of each column of a key.
 type SentKey = Vec<Bytes>;
@@ -127,7 +134,6 @@ struct GatheredRow {
     values: SentRow,
     /// The key under which the workspace has the values that are still `Unchanged`.
     stored_as: Option<SentKey>,
-    may_be_repeat: bool,
 }
 
 /// The changes to one table that the workspace does not have yet.
@@ -166,22 +172,30 @@ impl MirrorChanges {
         ))
     }
 
+    fn value_is_missing(&self, column: usize) -> Error {
+        cannot_follow(format!(
+            "an update lacks the large value of {}.{}, and so does the table: have Debezium make a new snapshot",
+            self.origin.name, self.origin.columns[column].name
+        ))
+    }
+
     fn check_truly_null(&self, column: usize, old_value: &[u8]) -> Result<()> {
-        if old_value.len() <= NEVER_LARGE_BYTES {
+        let is_likely_null = usually_has_stand_in(self.origin.columns[column].held_as);
+        if old_value.len() <= if is_likely_null { SURELY_LARGE_BYTES } else { NEVER_LARGE_BYTES } {
             return Ok(());
         }
         Err(cannot_follow(format!(
-            "{}.{} is null, which for a large array of its type may mean that it has not changed: give the table REPLICA IDENTITY FULL",
+            "{}.{} is null, which for a large value of its type may mean that it has not changed: give the table REPLICA IDENTITY FULL",
             self.origin.name, self.origin.columns[column].name
         )))
     }
 
-    pub fn add(&mut self, SentChange { old, new, may_be_repeat }: SentChange) -> Result<()> {
+    pub fn add(&mut self, SentChange { old, new }: SentChange) -> Result<()> {
         if old.iter().chain(&new).any(|row| row.len() != self.encoded.width()) {
             return Err(malformed());
         }
         if self.reads_rows() || new.as_ref().is_some_and(|new| new.iter().any(SentValue::needs_old_row)) {
-            return self.gather(old, new, may_be_repeat);
+            return self.gather(old, new);
         }
         if let Some(old) = old {
             let key = self.key_of(&old)?;
@@ -198,6 +212,11 @@ impl MirrorChanges {
             match value {
                 SentValue::Null => out.set(column, None)?,
                 SentValue::Text(text) => out.set(column, Some(text))?,
+                SentValue::Unchanged
+                    if matches!(stored[out.targets[column]], Datum::Null) && !self.origin.topic.name.is_empty() =>
+                {
+                    return Err(self.value_is_missing(column));
+                }
                 SentValue::Unchanged => out.rows.set(out.targets[column], stored[out.targets[column]]),
                 SentValue::NullOrUnchanged => {
                     out.set(column, None)?;
@@ -210,7 +229,7 @@ impl MirrorChanges {
         self.encoded.upsert()
     }
 
-    fn gather(&mut self, old: Option<SentRow>, new: Option<SentRow>, may_be_repeat: bool) -> Result<()> {
+    fn gather(&mut self, old: Option<SentRow>, new: Option<SentRow>) -> Result<()> {
         let old_key = self.key_of(old.as_ref().or(new.as_ref()).ok_or_else(malformed)?)?;
         let replaced = self.gathered.insert(old_key.clone(), None);
         let Some(mut values) = new else { return Ok(()) };
@@ -223,11 +242,13 @@ impl MirrorChanges {
             _ if !values.iter().any(SentValue::needs_old_row) => None,
             None => Some(old_key),
             Some(None) if !values.contains(&SentValue::Unchanged) => None,
-            Some(None) if may_be_repeat => return Ok(()),
             Some(None) => return Err(self.row_is_missing()),
             Some(Some(replaced)) => {
                 for (column, (new, old)) in values.iter_mut().zip(replaced.values).enumerate() {
                     match (&*new, old) {
+                        (SentValue::Unchanged, SentValue::Null) if !self.origin.topic.name.is_empty() => {
+                            return Err(self.value_is_missing(column));
+                        }
                         (SentValue::Unchanged, old) | (SentValue::NullOrUnchanged, old @ SentValue::Null) => *new = old,
                         (SentValue::NullOrUnchanged, SentValue::Text(old_value)) => {
                             self.check_truly_null(column, &old_value)?;
@@ -239,7 +260,7 @@ impl MirrorChanges {
                 replaced.stored_as
             }
         };
-        self.gathered.insert(self.key_of(&values)?, Some(GatheredRow { values, stored_as, may_be_repeat }));
+        self.gathered.insert(self.key_of(&values)?, Some(GatheredRow { values, stored_as }));
         Ok(())
     }
 
@@ -279,7 +300,7 @@ impl MirrorChanges {
         let (keys, mirror) = (keys_of(&wanted.take_batch())?, self.write.table.clone());
         let snapshot = workspace.snapshot().await?;
         let mut stored_rows = RowsByKey::new(workspace.writes().len(), &mirror, &snapshot, &keys);
-        for GatheredRow { values, stored_as, may_be_repeat } in gathered.values().flatten() {
+        for GatheredRow { values, stored_as } in gathered.values().flatten() {
             let (stored_row, mut stored);
             stored = Vec::new();
             if stored_as.is_some() {
@@ -287,7 +308,6 @@ impl MirrorChanges {
                 match &stored_row {
                     Some(row) => row::decode(&mirror.schema, row, &mut stored)?,
                     None if !values.contains(&SentValue::Unchanged) => {}
-                    None if *may_be_repeat => continue,
                     None => return Err(self.row_is_missing()),
                 }
             }
@@ -297,13 +317,20 @@ impl MirrorChanges {
         self.push(workspace).await
     }
 
-    /// Whether the workspace has a row with the key of this one.
+    /// Whether the workspace has a row with the key of this one, and with its other values that are not null.
     pub async fn finds(mut self, workspace: &mut Workspace, row: &SentRow) -> Result<bool> {
         self.encoded.delete(&self.key_columns, &self.key_of(row)?)?;
         let keys = keys_of(&self.encoded.take_batch())?;
         let snapshot = workspace.snapshot().await?;
         let mut stored_rows = RowsByKey::new(workspace.writes().len(), &self.write.table, &snapshot, &keys);
-        Ok(stored_rows.next(workspace.overlay()).await?.row.is_some())
+        let Some(stored_row) = stored_rows.next(workspace.overlay()).await?.row else { return Ok(false) };
+        let (schema, mut stored) = (&self.write.table.schema, Vec::new());
+        row::decode(schema, &stored_row, &mut stored)?;
+        Ok(row.iter().zip(&self.encoded.targets).all(|(value, &at)| match value {
+            SentValue::Text(text) => input::text(schema.columns[at].ty, text, &TimeZone::utc(), &mut Vec::new())
+                .is_ok_and(|sent| sent.to_value() == stored[at].to_value()),
+            _ => true,
+        }))
     }
 
     pub async fn make_room(&mut self, workspace: &mut Workspace) -> Result<()> {

@@ -17,9 +17,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use silt_core::Result;
 use silt_core::catalog::{MirroredTable, SourceSlot};
 use silt_core::error::SqlState;
+use silt_core::{Result, TableId};
 use silt_log::ddl::SourceEvent;
 use silt_log::{Alteration, Ddl};
 use silt_txn::Transaction;
@@ -123,13 +123,21 @@ async fn make_hidden_tables(run: &mut SourceRun, tables: &[TableToCopy], sizes: 
 /// Gives a mirror that is about to be replaced the columns of its successor, so that its views follow as they would any `ALTER TABLE`.
 async fn reshape(run: &SourceRun, transaction: &mut Transaction, table: &TableToCopy) -> Result<()> {
     let MirroredTable { origin, mirror, .. } = &run.source.tables[table.place];
-    let alterations = columns::alterations(origin, &table.found, false)?;
+    alter_emptied(run, transaction, *mirror, columns::alterations(origin, &table.found, false)?).await
+}
+
+pub(crate) async fn alter_emptied(
+    run: &SourceRun,
+    transaction: &mut Transaction,
+    mirror: TableId,
+    alterations: Vec<Alteration>,
+) -> Result<()> {
     if !alterations.is_empty() {
         let workspace = transaction.workspace();
         workspace.expire_snapshot();
-        let name = table_in(workspace, *mirror).await?.name.clone();
-        let without_key = vec![Alteration::SetKey { table: *mirror, columns: Vec::new() }];
+        let name = table_in(workspace, mirror).await?.name.clone();
+        let without_key = vec![Alteration::SetKey { table: mirror, columns: Vec::new() }];
         workspace.push_ddl(Ddl::AlterTable { name, if_exists: false, alterations: without_key }).await?;
     }
-    run.alter(transaction, *mirror, alterations).await
+    run.alter(transaction, mirror, alterations).await
 }

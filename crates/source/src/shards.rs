@@ -151,7 +151,12 @@ pub(crate) fn unused_columns(catalog: &Catalog, mirror: &Table) -> Vec<String> {
 }
 
 /// Queries the table as the transaction has it, with the rows of its hidden shards too.
-async fn search(workspace: &mut Workspace, mirror: &Arc<Table>, outputs: Vec<Expr>, filter: Expr) -> Result<RowStream> {
+pub(crate) async fn search(
+    workspace: &mut Workspace,
+    mirror: &Arc<Table>,
+    outputs: Vec<Expr>,
+    filter: Expr,
+) -> Result<RowStream> {
     let name = syntax::private_name("all shards");
     let query = syntax::select(outputs, vec![syntax::from(&name, "shared")], Some(filter));
     let bindings = workspace.begin_statement(&[], &Arc::default());
@@ -174,11 +179,11 @@ async fn has_any(workspace: &mut Workspace, mirror: &Arc<Table>, filter: Expr) -
     rows.map_err(Error::retry)?.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await
 }
 
-fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+pub(crate) fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: left.into(), op, right: right.into() }
 }
 
-fn is_of_shard(mirror: &Table, shard: &str) -> Expr {
+pub(crate) fn is_of_shard(mirror: &Table, shard: &str) -> Expr {
     let name = Expr::value(ast::Value::SingleQuotedString(shard.to_owned()));
     binary(syntax::field("shared", &mirror.schema.columns[0]), BinaryOperator::Eq, name)
 }

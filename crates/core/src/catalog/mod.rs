@@ -26,6 +26,7 @@ mod shard;
 mod shared_sequences;
 mod source;
 mod tablet;
+mod topic;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -53,10 +54,10 @@ pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_s
 pub use self::shard::{RewriteStage, ShardRewrite};
 pub use self::source::{
     DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginKeyVersion, OriginPartition,
-    OriginTable, OriginTopic, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot,
-    SourceState, TopicBackfill,
+    OriginTable, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
 };
 pub use self::tablet::{FoldScope, Job, JobOutput, Split, Tablet};
+pub use self::topic::{ChangeVersion, OriginTopic, SkippedRecords, TopicBackfill, TopicColumn};
 use crate::access::Access;
 use crate::{
     Column, ConstraintKind, Epoch, ForeignKeys, JobId, KeyHash, Lsn, NodeName, ObjectName, RelationName, Schema,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use super::topic::OriginTopic;
 use super::{Catalog, RewriteStage, ShardRewrite};
 use crate::error::SqlState;
 use crate::{ClusterTaskId, Epoch, Error, Result, TableId, UnixMillis};
@@ -138,32 +139,6 @@ pub struct OriginKeyVersion {
     pub oid: u32,
     /// That of the index, or zero if it is partitioned.
     pub file: u32,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct OriginTopic {
-    pub name: String,
-    /// It tells the topic from a later one of its name.
-    pub id: String,
-    /// A `TRUNCATE` has undone whatever Debezium wrote before this time.
-    pub truncated_at_micros: Option<i64>,
-    pub skipped: Vec<SkippedRecords>,
-    pub backfills: Vec<TopicBackfill>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SkippedRecords {
-    pub partition: i32,
-    pub first: i64,
-    pub last: i64,
-}
-
-/// The value of a column in the records that are older than it. Another partition may still have some.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TopicBackfill {
-    pub column: usize,
-    pub text: String,
-    pub added_by_micros: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

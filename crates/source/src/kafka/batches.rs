@@ -1,13 +1,14 @@
 //! Kafka's batches of records, in version 2 of their format.
 //!
-//! Debezium repeats its schema in every record, so a reply may unpack to fifty times its size. A batch is therefore unpacked only when
-//! its turn comes, and its records are read one at a time.
+//! Debezium repeats its schema in every record, so a reply may unpack to fifty times its size. A batch is therefore unpacked only as far
+//! as its records have been read.
 
 use std::io::Read;
 
 use bytes::{Buf, Bytes};
 use crc_fast::{CrcAlgorithm, checksum};
-use silt_core::{Error, Result};
+use silt_core::{Error, Result, UnixMillis};
+use tokio::time::Instant;
 
 use crate::postgres::connection::OriginMessage;
 use crate::run::cannot_follow;
@@ -15,6 +16,8 @@ use crate::socket::malformed;
 
 const HEADER_BYTES: usize = 61;
 const MAX_UNPACKED_BYTES: usize = 64 << 20;
+const CHUNK_BYTES: u64 = 32 << 10;
+const MAX_VARINT_BYTES: usize = 10;
 /// Java's clients put Snappy's blocks in a framing that begins so. Others send one bare block.
 const SNAPPY_FRAMING: &[u8] = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01";
 
@@ -31,8 +34,16 @@ pub(super) enum KeyChangeHalf {
     Create,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct RecordArrival {
+    pub at: Instant,
+    /// Every record that the partition had at this time had arrived before.
+    pub whole_at: UnixMillis,
+}
+
 #[derive(Clone)]
 pub(super) struct KafkaRecord {
+    pub arrival: RecordArrival,
     pub offset: i64,
     pub leader_epoch: i32,
     pub unix_millis: i64,
@@ -43,7 +54,22 @@ pub(super) struct KafkaRecord {
     pub half: Option<KeyChangeHalf>,
 }
 
+/// Digests are stored, and are never zero.
+impl KafkaRecord {
+    pub fn key_digest(&self) -> u64 {
+        checksum(CrcAlgorithm::Crc64Nvme, self.key.as_deref().unwrap_or_default()) | 1
+    }
+
+    /// It tells the record from another at its offset. A value ends with its position and times.
+    pub fn digest(&self) -> u64 {
+        let value = self.value.as_deref().unwrap_or_default();
+        let end = crc32fast::hash(&value[value.len().saturating_sub(256)..]);
+        (self.key_digest() ^ u64::from(end) << 32 ^ (self.unix_millis as u64) << 1) | 1
+    }
+}
+
 pub(super) struct KafkaBatch {
+    arrival: RecordArrival,
     pub first_offset: i64,
     pub last_offset: i64,
     pub leader_epoch: i32,
@@ -52,12 +78,17 @@ pub(super) struct KafkaBatch {
     first_millis: i64,
     last_millis: i64,
     records_left: u32,
+    packed_bytes: usize,
     records: OriginMessage,
+    /// What follows `records`, if the batch is compressed.
+    chunks: Option<UnpackedChunks>,
 }
+
+type UnpackedChunks = Box<dyn Iterator<Item = Result<Vec<u8>>> + Send + Sync>;
 
 impl KafkaBatch {
     /// Returns `None` at the end, where a reply may have a part of a batch.
-    pub fn split_from(bytes: &mut Bytes) -> Result<Option<Self>> {
+    pub fn split_from(bytes: &mut Bytes, arrival: RecordArrival) -> Result<Option<Self>> {
         let size = bytes.get(8..12).map(|mut length| 12 + length.get_u32() as usize);
         let Some(size) = size.filter(|&size| size <= bytes.len()) else { return Ok(None) };
         let mut batch = bytes.split_to(size);
@@ -80,6 +111,7 @@ impl KafkaBatch {
         let records_left = batch.get_u32();
         let records = OriginMessage(batch);
         Ok(Some(Self {
+            arrival,
             first_offset,
             last_offset,
             leader_epoch,
@@ -88,8 +120,32 @@ impl KafkaBatch {
             first_millis,
             last_millis,
             records_left,
+            packed_bytes: size,
             records,
+            chunks: None,
         }))
+    }
+
+    /// Whether compaction has removed any of its records. None may have been read yet.
+    pub fn is_thinned(&self) -> bool {
+        i64::from(self.records_left) <= self.last_offset - self.first_offset
+    }
+
+    pub fn packed_bytes(&self) -> usize {
+        self.packed_bytes
+    }
+
+    /// Unpacks until `records` has so many bytes, or the batch ends.
+    fn unpack_up_to(&mut self, bytes: usize) -> Result<()> {
+        let Some(chunks) = self.chunks.as_mut().filter(|_| self.records.0.len() < bytes) else { return Ok(()) };
+        let mut unpacked = self.records.0.to_vec();
+        while unpacked.len() < bytes
+            && let Some(chunk) = chunks.next()
+        {
+            unpacked.extend(chunk?);
+        }
+        self.records.0 = unpacked.into();
+        Ok(())
     }
 
     pub fn is_transactional(&self) -> bool {
@@ -106,10 +162,13 @@ impl KafkaBatch {
             return Ok(None);
         }
         if self.flags & flag::CODEC != 0 {
-            self.records.0 = unpack(self.flags & flag::CODEC, &self.records.0)?.into();
+            self.chunks = Some(unpack(self.flags & flag::CODEC, std::mem::take(&mut self.records.0))?);
             self.flags &= !flag::CODEC;
         }
         self.records_left -= 1;
+        self.unpack_up_to(MAX_VARINT_BYTES)?;
+        let length = varint(&mut OriginMessage(self.records.0.clone()))?;
+        self.unpack_up_to(MAX_VARINT_BYTES + length.max(0) as usize)?;
         let record = &mut OriginMessage(counted(&mut self.records)?.ok_or_else(malformed)?);
         let _flags = record.u8()?;
         let own_millis = self.first_millis.saturating_add(varint(record)?);
@@ -128,7 +187,15 @@ impl KafkaBatch {
         if !(self.first_offset..=self.last_offset).contains(&offset) {
             return Err(malformed());
         }
-        Ok(Some(KafkaRecord { offset, leader_epoch: self.leader_epoch, unix_millis, key, value, half }))
+        Ok(Some(KafkaRecord {
+            arrival: self.arrival,
+            offset,
+            leader_epoch: self.leader_epoch,
+            unix_millis,
+            key,
+            value,
+            half,
+        }))
     }
 }
 
@@ -149,32 +216,38 @@ fn check_size(unpacked_bytes: usize) -> Result<()> {
     if unpacked_bytes <= MAX_UNPACKED_BYTES { Ok(()) } else { Err(unreadable("it has over 64 MiB")) }
 }
 
-fn unpack(codec: u16, packed: &Bytes) -> Result<Vec<u8>> {
-    let mut out = Vec::new();
-    let reader: Box<dyn Read> = match codec {
-        1 => Box::new(flate2::bufread::MultiGzDecoder::new(&packed[..])),
+fn unpack(codec: u16, packed: Bytes) -> Result<UnpackedChunks> {
+    let chunks: UnpackedChunks = match codec {
+        1 => chunks_of(flate2::bufread::MultiGzDecoder::new(packed.reader())),
         2 if packed.starts_with(SNAPPY_FRAMING) => {
             let mut blocks = OriginMessage(packed.slice(SNAPPY_FRAMING.len()..));
-            while !blocks.0.is_empty() {
-                add_snappy_block(&blocks.value()?.ok_or_else(malformed)?, &mut out)?;
-            }
-            return Ok(out);
+            Box::new(std::iter::from_fn(move || {
+                (!blocks.0.is_empty()).then(|| snappy_block(&blocks.value()?.ok_or_else(malformed)?))
+            }))
         }
-        2 => return add_snappy_block(packed, &mut out).map(|()| out),
-        3 => Box::new(lz4_flex::frame::FrameDecoder::new(&packed[..])),
-        4 => Box::new(zstd::Decoder::with_buffer(&packed[..]).map_err(unreadable)?),
+        2 => Box::new(std::iter::once_with(move || snappy_block(&packed))),
+        3 => chunks_of(lz4_flex::frame::FrameDecoder::new(packed.reader())),
+        4 => chunks_of(zstd::Decoder::with_buffer(packed.reader()).map_err(unreadable)?),
         _ => return Err(unreadable(format!("codec {codec} is unknown"))),
     };
-    reader.take(MAX_UNPACKED_BYTES as u64 + 1).read_to_end(&mut out).map_err(unreadable)?;
-    check_size(out.len()).map(|()| out)
+    let mut unpacked_bytes = 0;
+    Ok(Box::new(chunks.fuse().map(move |chunk| {
+        unpacked_bytes += chunk.as_ref().map_or(0, Vec::len);
+        check_size(unpacked_bytes).and(chunk)
+    })))
 }
 
-fn add_snappy_block(block: &[u8], out: &mut Vec<u8>) -> Result<()> {
-    let start = out.len();
-    let end = start + snap::raw::decompress_len(block).map_err(unreadable)?;
-    check_size(end)?;
-    out.resize(end, 0);
-    snap::raw::Decoder::new().decompress(block, &mut out[start..]).map(drop).map_err(unreadable)
+fn chunks_of(mut reader: impl Read + Send + Sync + 'static) -> UnpackedChunks {
+    Box::new(std::iter::from_fn(move || {
+        let mut chunk = Vec::new();
+        let read = reader.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk);
+        read.map(|bytes| (bytes > 0).then_some(chunk)).map_err(unreadable).transpose()
+    }))
+}
+
+fn snappy_block(block: &[u8]) -> Result<Vec<u8>> {
+    check_size(snap::raw::decompress_len(block).map_err(unreadable)?)?;
+    snap::raw::Decoder::new().decompress_vec(block).map_err(unreadable)
 }
 
 #[cfg(test)]
@@ -186,7 +259,8 @@ mod tests {
         let zeros = vec![0; MAX_UNPACKED_BYTES + 1];
         let by_snappy = snap::raw::Encoder::new().compress_vec(&zeros).unwrap();
         for (codec, packed) in [(2, by_snappy), (4, zstd::encode_all(&zeros[..], 1).unwrap())] {
-            assert!(unpack(codec, &packed.into()).is_err_and(|error| error.message.contains("64 MiB")));
+            let outcome = unpack(codec, packed.into()).unwrap().try_for_each(|chunk| chunk.map(drop));
+            assert!(outcome.is_err_and(|error| error.message.contains("64 MiB")));
         }
     }
 }

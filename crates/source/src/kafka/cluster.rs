@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::fetch_request::FetchTopic;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{ListOffsetsRequest, MetadataRequest, TopicName};
+use kafka_protocol::messages::{DescribeConfigsRequest, ListOffsetsRequest, MetadataRequest, TopicName};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use tokio::time::timeout;
@@ -21,6 +22,18 @@ pub(super) const EARLIEST: i64 = -2;
 pub(super) const LATEST: i64 = -1;
 pub(super) const READ_COMMITTED: i8 = 1;
 const MAX_PARTITIONS: usize = 10_000;
+const TOPIC_RESOURCE: i8 = 2;
+
+#[derive(Clone, Copy)]
+pub(super) struct Compaction {
+    /// Kafka tells only a user who has the right to ask.
+    pub is_compacted: Option<bool>,
+    pub keeps_deletes_millis: u64,
+}
+
+impl Compaction {
+    const UNKNOWN: Self = Self { is_compacted: None, keeps_deletes_millis: 600_000 };
+}
 
 #[derive(Clone, PartialEq)]
 pub(super) struct ClusterLayout {
@@ -180,6 +193,37 @@ impl KafkaCluster {
 
     pub fn give_back(&mut self, broker: i32, connection: BrokerConnection) {
         self.idle.insert(broker, connection);
+    }
+
+    pub async fn has_new_partitions(&mut self, name: &str) -> Result<bool> {
+        let known = &self.layout.topic(name)?.leaders;
+        let (partitions, leader) = (known.len(), known.values().next().copied().unwrap_or(-1));
+        let mut broker = self.borrow(leader).await?;
+        let layout = ClusterLayout::ask(&mut broker, &[name.to_owned()]).await?;
+        self.give_back(leader, broker);
+        Ok(layout.topic(name)?.leaders.len() > partitions)
+    }
+
+    pub async fn compaction_of(&mut self, name: &str) -> Result<Compaction> {
+        const SETTINGS: [&str; 2] = ["cleanup.policy", "delete.retention.ms"];
+        let topic = DescribeConfigsResource::default()
+            .with_resource_type(TOPIC_RESOURCE)
+            .with_resource_name(name.to_owned().into())
+            .with_configuration_keys(Some(SETTINGS.map(Into::into).into()));
+        let leader = self.layout.topic(name)?.leaders.values().next().copied().unwrap_or(-1);
+        let mut broker = self.borrow(leader).await?;
+        if broker.version_of::<DescribeConfigsRequest>(1..=4).is_err() {
+            return Ok(Compaction::UNKNOWN);
+        }
+        let reply = broker.ask(1..=4, &DescribeConfigsRequest::default().with_resources(vec![topic])).await?;
+        self.give_back(leader, broker);
+        let told = reply.results.iter().flat_map(|result| &result.configs);
+        Ok(match SETTINGS.map(|name| told.clone().find(|it| *it.name == *name).and_then(|it| it.value.as_deref())) {
+            [Some(policy), Some(millis)] if let Ok(keeps_deletes_millis) = millis.parse() => {
+                Compaction { is_compacted: Some(policy.contains("compact")), keeps_deletes_millis }
+            }
+            _ => Compaction::UNKNOWN,
+        })
     }
 
     /// For each partition, the offset of the first committed record at or after a time, or -1 if there is none.

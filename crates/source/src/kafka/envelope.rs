@@ -2,6 +2,7 @@
 //!
 //! A schema is most of a record's bytes, and is nearly always the last one's. So it is only compared, and parsed when it is new.
 
+use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,18 +10,25 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use silt_core::Result;
-use silt_core::catalog::{OriginTable, SourceOptions};
+use silt_core::catalog::{ChangeVersion, OriginTable, SourceOptions};
+use silt_core::{ColumnType, Result};
 
 use super::batches::{KafkaRecord, KeyChangeHalf};
 use super::json::{ConnectSchema, JsonMembers, no_envelope, parse, text_of, unwrapped};
 use super::shapes::{self, DeclaredColumn};
-use super::values::{SentSpelling, is_unavailable, lacks_stand_in};
+use super::stamp::{RecordStamp, compare_at_best, hash_of, is_postgres};
+use super::values::{SentSpelling, is_blank, is_rough_interval, is_unavailable, may_lack_stand_in};
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::cannot_follow;
 
 const MAX_KNOWN_SCHEMAS: usize = 8;
+const SCHEMA_OPENING: &[u8] = br#"{"schema":"#;
+
+/// The payload of a key or a value, if it has this schema.
+fn payload_under<'a>(schema: &[u8], bytes: &'a [u8]) -> Option<&'a [u8]> {
+    bytes.strip_prefix(SCHEMA_OPENING)?.strip_prefix(schema)?.strip_prefix(br#","payload":"#)?.strip_suffix(b"}")
+}
 
 #[derive(Deserialize)]
 struct ChangeEnvelope<'a> {
@@ -29,36 +37,24 @@ struct ChangeEnvelope<'a> {
     before: Option<&'a RawValue>,
     #[serde(borrow)]
     after: Option<JsonMembers<'a>>,
-    #[serde(borrow)]
-    source: Option<EnvelopeSource<'a>>,
-    /// When Debezium made it. Older versions have only the first.
-    ts_ms: Option<i64>,
-    ts_us: Option<i64>,
-}
-
-#[derive(Deserialize)]
-struct EnvelopeSource<'a> {
-    #[serde(borrow)]
-    lsn: Option<&'a RawValue>,
 }
 
 pub(super) enum TopicChange {
     Upsert(SentRow),
     /// The row has only its key.
     Delete(SentRow),
-    Truncate {
-        at_micros: Option<i64>,
-    },
-    /// A later `TRUNCATE` has undone it.
-    Undone,
+    Truncate,
+    /// It is a tombstone with no key.
+    Nothing,
     /// The record can be read once the table has become this.
     Outgrown(Box<FoundTable>),
 }
 
-pub(super) struct TopicEvent {
-    pub change: TopicChange,
-    /// Its position in PostgreSQL's log, or zero if it is from another database.
-    pub lsn: u64,
+/// The value of a column in the records that are older than it.
+struct Backfill {
+    column: usize,
+    added_by: ChangeVersion,
+    text: Bytes,
 }
 
 struct KnownSchema {
@@ -77,7 +73,10 @@ pub(super) struct TopicReader {
     table: Arc<OriginTable>,
     options: SourceOptions,
     columns: HashMap<String, usize>,
+    backfills: Vec<Backfill>,
     schemas: Vec<KnownSchema>,
+    /// That of the last key, so that the next need not be parsed.
+    key_schema: Vec<u8>,
     text: Vec<u8>,
     values: Vec<SpelledValue>,
 }
@@ -85,7 +84,12 @@ pub(super) struct TopicReader {
 impl TopicReader {
     pub fn new(table: &Arc<OriginTable>, options: &SourceOptions) -> Self {
         let columns = table.columns.iter().map(|column| column.name.clone()).zip(0..).collect();
+        let backfills = shapes::histories(table).into_iter().enumerate().filter_map(|(column, history)| {
+            Some(Backfill { column, added_by: history.added_by?, text: history.backfill?.into() })
+        });
         Self {
+            backfills: backfills.collect(),
+            key_schema: Vec::new(),
             table: table.clone(),
             options: options.clone(),
             columns,
@@ -95,56 +99,55 @@ impl TopicReader {
         }
     }
 
-    pub fn read(&mut self, record: &KafkaRecord) -> Result<TopicEvent> {
+    pub fn stamp(&mut self, record: &KafkaRecord) -> RecordStamp {
+        let key = record.key.as_deref().and_then(|key| self.key_hash(key));
+        let payload = self.divide(record.value.as_deref().unwrap_or(b"null")).ok();
+        payload.and_then(|(_, it)| RecordStamp::read(it, key, &self.table.topic.resets_at_micros)).unwrap_or_default()
+    }
+
+    /// It leaves out the schema, which changes when a key is widened.
+    fn key_hash(&mut self, key: &[u8]) -> Option<u64> {
+        let payload = payload_under(&self.key_schema, key).or_else(|| {
+            let (schema, payload) = unwrapped(key).ok()?;
+            schema.as_bytes().clone_into(&mut self.key_schema);
+            Some(payload.as_bytes())
+        });
+        payload.filter(|it| *it != b"null").map(hash_of)
+    }
+
+    pub fn read(&mut self, record: &KafkaRecord, version: &ChangeVersion) -> Result<TopicChange> {
         let (schema, payload) = self.divide(record.value.as_deref().unwrap_or(b"null"))?;
         let Some(envelope) = parse::<Option<ChangeEnvelope>>(payload)? else {
             // Compaction may have left only this of a delete.
-            let change = self.key_row(record)?.map_or(TopicChange::Undone, TopicChange::Delete);
-            return Ok(TopicEvent { change, lsn: 0 });
+            return Ok(self.key_row(record, None)?.map_or(TopicChange::Nothing, TopicChange::Delete));
         };
-        let lsn = envelope.source.as_ref().and_then(|source| source.lsn?.get().parse().ok()).unwrap_or(0);
-        Ok(TopicEvent { change: self.change(record, schema, envelope)?, lsn })
-    }
-
-    fn change(&mut self, record: &KafkaRecord, schema: &[u8], envelope: ChangeEnvelope) -> Result<TopicChange> {
         let op = envelope.op.ok_or_else(no_envelope)?;
-        let at_micros = envelope.ts_us.or(envelope.ts_ms.map(|millis| millis.saturating_mul(1000)));
-        match (self.table.topic.truncated_at_micros, at_micros) {
-            (Some(truncated), Some(at)) if at < truncated || (at == truncated && op == "t") => {
-                return Ok(TopicChange::Undone);
-            }
-            (Some(truncated), at) if at.is_none_or(|at| at == truncated) => {
-                return Err(cannot_follow(
-                    "its time does not tell whether it came before a TRUNCATE in another partition",
-                ));
-            }
-            _ if op == "t" => return Ok(TopicChange::Truncate { at_micros }),
-            _ => {}
+        if op == "t" {
+            return Ok(TopicChange::Truncate);
         }
         let spellings = match self.known(schema) {
             Some(spellings) => spellings,
-            None => {
-                let columns =
-                    ConnectSchema::read(text_of(schema)?)?.map_or(Ok(Vec::new()), DeclaredColumn::of_envelope)?;
-                match shapes::grown(&self.table, &columns, self.options.shard_column.is_some(), at_micros)? {
+            None if let Some(declared) = ConnectSchema::read(text_of(schema)?)? => {
+                let mut columns = DeclaredColumn::of_envelope(declared)?;
+                for (column, (_, json)) in columns.iter_mut().zip(envelope.after.iter().flat_map(|after| &after.0)) {
+                    column.is_unchanged = is_unavailable(json);
+                }
+                match shapes::grown(&self.table, &columns, self.options.shard_column.is_some(), version)? {
                     Some(grown) => return Ok(TopicChange::Outgrown(grown.into())),
                     None => self.learn(schema, columns),
                 }
             }
+            None => self.learn(schema, Vec::new()),
         };
         match (op, envelope.before, envelope.after) {
-            ("d", ..) if let Some(key) = self.key_row(record)? => Ok(TopicChange::Delete(key)),
+            ("d", ..) if let Some(key) = self.key_row(record, Some(&spellings))? => Ok(TopicChange::Delete(key)),
             ("d", Some(before), _) => self.row(&parse(before.get())?, &spellings, false, None).map(TopicChange::Delete),
             ("c" | "r" | "u", before, Some(after)) => {
                 self.key(record)?;
                 let is_update = op == "u" || record.half == Some(KeyChangeHalf::Create);
-                let mut row = self.row(&after, &spellings, is_update, at_micros)?;
-                // With REPLICA IDENTITY FULL there is an old row, and Debezium has filled in the large values from that.
-                for (value, column) in row.iter_mut().zip(&self.table.columns).filter(|_| is_update && before.is_none())
-                {
-                    if *value == SentValue::Null && lacks_stand_in(column.held_as) {
-                        *value = SentValue::NullOrUnchanged;
-                    }
+                let mut row = self.row(&after, &spellings, is_update, Some(version))?;
+                if is_update && (version.log == 0 || is_postgres(version)) {
+                    self.doubt_nulls(&mut row, &spellings, before)?;
                 }
                 Ok(TopicChange::Upsert(row))
             }
@@ -153,16 +156,46 @@ impl TopicReader {
         }
     }
 
+    /// A null may stand for a large value, unless the old row has the column's value: Debezium would have filled it in from there.
+    /// An old row may have only the columns of the replica identity.
+    fn doubt_nulls(&self, row: &mut SentRow, spellings: &[SentSpelling], before: Option<&RawValue>) -> Result<()> {
+        let columns = row.iter_mut().zip(&self.table.columns).zip(spellings);
+        let nulls =
+            Vec::from_iter(columns.filter(|((value, it), spelling)| {
+                **value == SentValue::Null && may_lack_stand_in(it.held_as, spelling)
+            }));
+        if nulls.is_empty() {
+            return Ok(());
+        }
+        let JsonMembers(before) = parse(before.map_or("{}", RawValue::get))?;
+        for ((value, column), _) in nulls {
+            if !before.iter().any(|(name, json)| *name == column.name && !matches!(*json, "null" | "[]")) {
+                *value = SentValue::NullOrUnchanged;
+            }
+        }
+        Ok(())
+    }
+
+    /// What a delete tells of its row, if that is more than its key. Also returns whether the key may be made up.
+    pub fn deleted_row(&mut self, record: &KafkaRecord) -> Result<Option<(SentRow, bool)>> {
+        let (schema, payload) = self.divide(record.value.as_deref().unwrap_or(b"null"))?;
+        let before = parse::<Option<ChangeEnvelope>>(payload)?.and_then(|envelope| envelope.before);
+        let (Some(before), Some(spellings)) = (before, self.known(schema)) else { return Ok(None) };
+        let mut before: JsonMembers = parse(before.get())?;
+        let is_key = |name: &str| self.columns.get(name).is_some_and(|&at| self.table.columns[at].key_place.is_some());
+        before.0.retain(|(name, json)| is_key(name) || !is_blank(json));
+        if before.0.iter().all(|(name, _)| is_key(name)) {
+            return Ok(None);
+        }
+        let has_blank_key = before.0.iter().filter(|(name, _)| is_key(name)).all(|(_, json)| is_blank(json));
+        Ok(Some((self.row(&before, &spellings, false, None)?, has_blank_key)))
+    }
+
     /// Returns the schema and the payload.
     fn divide<'a>(&self, bytes: &'a [u8]) -> Result<(&'a [u8], &'a str)> {
-        if let Some(inner) = bytes.strip_prefix(br#"{"schema":"#).and_then(|rest| rest.strip_suffix(b"}")) {
-            for KnownSchema { json, .. } in &self.schemas {
-                if let Some((schema, rest)) = inner.split_at_checked(json.len())
-                    && let Some(payload) = rest.strip_prefix(br#","payload":"#)
-                    && *schema == **json
-                {
-                    return Ok((schema, text_of(payload)?));
-                }
+        for KnownSchema { json, .. } in &self.schemas {
+            if let Some(payload) = payload_under(json, bytes) {
+                return Ok((&bytes[SCHEMA_OPENING.len()..][..json.len()], text_of(payload)?));
             }
         }
         unwrapped(bytes).map(|(schema, payload)| (schema.as_bytes(), payload))
@@ -173,12 +206,11 @@ impl TopicReader {
     }
 
     fn learn(&mut self, schema: &[u8], declared: Vec<DeclaredColumn>) -> Arc<[SentSpelling]> {
-        let mut declared =
-            HashMap::<_, _>::from_iter(declared.into_iter().map(|column| (column.name, column.spelling)));
-        let spellings = Arc::from_iter(self.table.columns.iter().map(|column| {
-            declared
-                .remove(&column.name)
-                .unwrap_or_else(|| SentSpelling::assumed(column, self.options.has_binary_decimals))
+        let mut declared = HashMap::<_, _>::from_iter(declared.into_iter().map(|column| (column.name.clone(), column)));
+        let spellings = Arc::from_iter(self.table.columns.iter().map(|column| match declared.remove(&column.name) {
+            Some(it) if (it.ty, column.held_as) == (ColumnType::Real, ColumnType::Double) => SentSpelling::WidenedReal,
+            Some(it) => it.spelling,
+            None => SentSpelling::assumed(column, self.options.has_binary_decimals),
         }));
         self.schemas.truncate(MAX_KNOWN_SCHEMAS - 1);
         self.schemas.insert(0, KnownSchema { json: schema.into(), spellings: spellings.clone() });
@@ -194,9 +226,10 @@ impl TopicReader {
         Ok(Some((schema, members)))
     }
 
-    fn key_row(&mut self, record: &KafkaRecord) -> Result<Option<SentRow>> {
+    /// A key with no schema is spelled as its value is.
+    fn key_row(&mut self, record: &KafkaRecord, of_value: Option<&Arc<[SentSpelling]>>) -> Result<Option<SentRow>> {
         let Some((schema, members)) = self.key(record)? else { return Ok(None) };
-        let spellings = match self.known(schema) {
+        let spellings = match of_value.filter(|_| schema == b"null").cloned().or_else(|| self.known(schema)) {
             Some(spellings) => spellings,
             None => {
                 self.learn(schema, ConnectSchema::read(text_of(schema)?)?.map_or(Vec::new(), DeclaredColumn::of_key))
@@ -210,9 +243,9 @@ impl TopicReader {
         members: &JsonMembers,
         spellings: &[SentSpelling],
         is_update: bool,
-        at_micros: Option<i64>,
+        version: Option<&ChangeVersion>,
     ) -> Result<SentRow> {
-        let Self { table, columns, text, values, .. } = self;
+        let Self { table, columns, backfills, text, values, .. } = self;
         text.clear();
         values.clear();
         values.resize_with(table.columns.len(), || SpelledValue::Absent);
@@ -228,6 +261,17 @@ impl TopicReader {
                 (Some(column), _) if is_update && is_unavailable(json) => {
                     values[column] = SpelledValue::Other(SentValue::Unchanged)
                 }
+                (Some(column), _)
+                    if spellings[column] == SentSpelling::Duration
+                        && version.is_some_and(is_postgres)
+                        && is_rough_interval(json) =>
+                {
+                    return Err(cannot_follow(format!(
+                        "Debezium may have turned months or days into hours in {}.{name}: give it interval.handling.mode=string, and have \
+                         it make a new snapshot",
+                        table.name
+                    )));
+                }
                 (Some(column), _) => {
                     let start = text.len();
                     spellings[column]
@@ -237,9 +281,11 @@ impl TopicReader {
                 }
             }
         }
-        for backfill in table.topic.backfills.iter().filter(|backfill| at_micros <= backfill.added_by_micros) {
+        let is_newer =
+            |it: &&Backfill| version.is_some_and(|own| compare_at_best(own, &it.added_by) != Ordering::Greater);
+        for backfill in backfills.iter().filter(is_newer) {
             if let absent @ SpelledValue::Absent = &mut values[backfill.column] {
-                *absent = SpelledValue::Other(SentValue::Text(backfill.text.clone().into()));
+                *absent = SpelledValue::Other(SentValue::Text(backfill.text.clone()));
             }
         }
         let text = Bytes::copy_from_slice(text);

@@ -60,6 +60,7 @@ pub(super) struct ConnectSchema {
     pub fields: Vec<ConnectSchema>,
     pub items: Option<Box<ConnectSchema>>,
     pub parameters: BTreeMap<String, String>,
+    pub optional: Option<bool>,
     pub default: Option<Box<RawValue>>,
 }
 

@@ -7,55 +7,75 @@
 //!
 //! The new row needs the old one's large values as they were just then. So a partition that comes to one half waits there until the other
 //! half is next in its own, and the two are then written as one change. Debezium sends all its records in one order, so the earliest
-//! pair can always meet. A half that has lost the other, by a crash or by compaction, is at last written alone.
+//! pair can always meet. A half that has lost the other, as by compaction, is at last written alone.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use silt_core::UnixMillis;
 
 use super::batches::KeyChangeHalf;
 use super::partition::PartitionReader;
+use super::stamp::{RecordStamp, compare, precedes, sort_key};
 
-/// How much later than one half the other may reach Kafka.
-const PATIENCE_MILLIS: u64 = 30_000;
+/// How much later than one half the other may reach Kafka. If a crash has lost it, it comes once Connect is back.
+const PATIENCE_MILLIS: u64 = 600_000;
+/// The same where the other half may well be gone for good.
+const SHORT_PATIENCE_MILLIS: u64 = 30_000;
 /// In one partition, a tombstone lies between the two.
 pub(super) const PAIR_RECORDS: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct WaitingHalf {
     pub half: KeyChangeHalf,
-    /// Both halves have the same.
-    pub lsn: u64,
+    /// Both halves have the same LSN.
+    pub stamp: RecordStamp,
     pub sent_at: UnixMillis,
 }
 
-/// By the indexes of the readers that wait.
+/// By the indexes of the readers that wait. Those of one topic are a range.
 #[derive(Default)]
 pub(super) struct WaitingHalves(pub BTreeMap<usize, WaitingHalf>);
 
 impl WaitingHalves {
     /// The reader that waits with the other half, which it then does no longer.
-    pub fn take_partner(&mut self, readers: &[PartitionReader], place: usize, own: WaitingHalf) -> Option<usize> {
-        let is_partner = |index: usize, other: &WaitingHalf| {
-            readers[index].place == place && other.lsn == own.lsn && other.half != own.half
-        };
-        let partner = *self.0.iter().find(|(index, other)| is_partner(**index, other))?.0;
+    pub fn take_partner(&mut self, topic: Range<usize>, own: WaitingHalf) -> Option<usize> {
+        let is_partner = |other: &WaitingHalf| other.stamp.lsn == own.stamp.lsn && other.half != own.half;
+        let partner = *self.0.range(topic).find(|(_, other)| is_partner(other))?.0;
         self.0.remove(&partner);
         Some(partner)
     }
 
-    /// A reader that need wait no longer, because every partition of its topic is waiting too, or has got well past its half.
-    pub fn take_forsaken(&mut self, readers: &[PartitionReader]) -> Option<usize> {
-        let is_forsaken = |&(&own, half): &(&usize, &WaitingHalf)| {
-            let deadline = Some(UnixMillis(half.sent_at.0 + PATIENCE_MILLIS));
-            let mut of_topic = readers.iter().enumerate().filter(|(_, reader)| reader.place == readers[own].place);
-            of_topic.all(|(index, reader)| match self.0.get(&index) {
-                Some(waiting) if waiting.half == KeyChangeHalf::Create => true,
-                Some(_) => reader.records_seen() >= PAIR_RECORDS || reader.drained_at > deadline,
-                None => reader.is_at_limit() || reader.current_at > deadline,
+    /// Whether the reader's next change comes after one that waits.
+    pub fn hold_up(&self, topic: Range<usize>, reader: &PartitionReader) -> bool {
+        reader.first().is_some_and(|(_, RecordStamp { version, .. })| {
+            !version.is_snapshot && self.0.range(topic).any(|(_, half)| precedes(&half.stamp.version, version))
+        })
+    }
+
+    /// A reader that need wait no longer, because every partition of its topic is waiting too, or has got past its half.
+    pub fn take_forsaken(&mut self, topic: Range<usize>, readers: &[PartitionReader]) -> Option<usize> {
+        let is_forsaken = |(_, half): &(&usize, &WaitingHalf)| {
+            let version = &half.stamp.version;
+            let is_sure_to_come = version.log != 0 && !readers[topic.clone()].iter().any(|it| it.may_lack_records);
+            let patience = if is_sure_to_come { PATIENCE_MILLIS } else { SHORT_PATIENCE_MILLIS };
+            let deadline = Some(UnixMillis(half.sent_at.0 + patience));
+            topic.clone().zip(&readers[topic.clone()]).all(|(index, reader)| {
+                match (self.0.get(&index), reader.first()) {
+                    (Some(waiting), _) if waiting.half == KeyChangeHalf::Create => true,
+                    (Some(_), _) => reader.records_seen() >= PAIR_RECORDS || reader.drained_at > deadline,
+                    _ if reader.is_at_limit() => true,
+                    (None, Some((_, next))) if let Some(order) = compare(version, &next.version) => {
+                        order == Ordering::Less && !next.version.is_snapshot
+                    }
+                    (None, None) if version.log != 0 => reader.drained_at > deadline,
+                    _ => reader.current_at > deadline,
+                }
             })
         };
-        let forsaken = *self.0.iter().filter(is_forsaken).min_by_key(|(_, half)| (half.sent_at, half.lsn))?.0;
+        let order = |(_, half): &(_, &WaitingHalf)| (sort_key(&half.stamp.version), half.sent_at, half.stamp.lsn);
+        let forsaken = *self.0.range(topic.clone()).filter(is_forsaken).min_by_key(order)?.0;
         self.0.remove(&forsaken);
         Some(forsaken)
     }

@@ -1,7 +1,7 @@
 //! Mirrors the tables whose changes Debezium writes to Kafka, one topic for each.
 //!
 //! ```text
-//! connection, sasl, cluster ─▶ batches ─▶ partition ─▶ envelope, values ─▶ follow ─▶ a commit, with the offsets
+//! cluster ─▶ batches ─▶ partition ─▶ stamp, merge ─▶ repeats ─▶ envelope, values ─▶ follow ─▶ a commit, with the offsets
 //! ```
 //!
 //! The offsets are in Silt's log, so there is no consumer group, and Kafka is only read. A topic has no snapshot apart from its changes:
@@ -15,13 +15,21 @@ mod fetches;
 mod follow;
 mod json;
 mod key_changes;
+mod merge;
+mod older_rows;
 mod partition;
+mod position;
 mod prepare;
+mod repeats;
+mod retyping;
+mod rounds;
+mod samples;
 mod sasl;
 mod shapes;
+mod stamp;
 mod topics;
 mod values;
 
-pub(crate) use self::follow::mirror;
+pub(crate) use self::rounds::mirror;
 pub use self::topics::table_of_topic;
 pub(crate) use self::topics::{add_topics, identify, topic_of_table};

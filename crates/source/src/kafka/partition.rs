@@ -8,49 +8,27 @@
 //!
 //! Only committed records get as far as `batches`. A fetch stops before the first open transaction, and names the aborted ones.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_response::PartitionData;
 use silt_core::catalog::{OriginTable, SkippedRecords};
-use silt_core::{Error, Result, TableId, UnixMillis};
+use silt_core::{Error, Result, UnixMillis};
+use tokio::time::Instant;
 
-use super::batches::{KafkaBatch, KafkaRecord};
+use super::batches::{KafkaBatch, KafkaRecord, RecordArrival};
+use super::cluster::Compaction;
 use super::connection::check;
+use super::position::PartitionPosition;
+use super::stamp::{RecordKind, RecordStamp};
 use crate::run::cannot_follow;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct PartitionPosition {
-    pub next_offset: i64,
-    /// That of the record before, or -1. By this, the broker tells whether it still has that record.
-    pub leader_epoch: i32,
-    /// The greatest position in PostgreSQL's log of any delete so far. A change from before it may be one that Debezium has sent again.
-    pub deleted_lsn: u64,
-}
-
-impl PartitionPosition {
-    pub fn at(next_offset: i64) -> Self {
-        Self { next_offset, leader_epoch: -1, deleted_lsn: 0 }
-    }
-
-    /// The log keeps a position as three numbers. They belong to the table, so a new copy has its own.
-    pub fn names(table: TableId, partition: i32) -> [String; 3] {
-        ["", " epoch", " deleted"].map(|part| format!("{} {partition}{part}", table.0))
-    }
-
-    pub fn take_from(stored: &mut BTreeMap<String, u64>, names: &[String; 3]) -> Option<Self> {
-        let [offset, epoch, deleted_lsn] = names.each_ref().map(|name| stored.remove(name).unwrap_or(0));
-        (offset > 0).then(|| Self {
-            next_offset: (offset - 1) as i64,
-            leader_epoch: (epoch as i64 - 1) as i32,
-            deleted_lsn,
-        })
-    }
-
-    pub fn stored(self) -> [u64; 3] {
-        [self.next_offset as u64 + 1, (i64::from(self.leader_epoch.max(-1)) + 1) as u64, self.deleted_lsn]
-    }
+/// When a fetch was sent.
+#[derive(Clone, Copy)]
+pub(super) struct FetchTime {
+    pub unix_millis: UnixMillis,
+    pub instant: Instant,
 }
 
 pub(super) struct PartitionReader {
@@ -75,8 +53,22 @@ pub(super) struct PartitionReader {
     pub drained_at: Option<UnixMillis>,
     /// Every record that was committed before this has been taken.
     pub current_at: Option<UnixMillis>,
-    /// The key of the last record, if that was a delete.
-    pub deleted_key: Option<Bytes>,
+    /// The same fetch as `drained_at`, by a clock that never goes back.
+    pub drained_since: Option<Instant>,
+    /// When a fetch began that left nothing, not even behind an open transaction.
+    emptied_at: Option<UnixMillis>,
+    /// That of the next record, once it has been read.
+    pub stamp: Option<RecordStamp>,
+    /// If its records may have to wait for other partitions, it is given only so many bytes at a time.
+    pub share_bytes: Option<usize>,
+    /// A copy expects holes: a row whose earlier records are gone is not in it.
+    pub is_copying: bool,
+    /// Whether some that Debezium sent may never be read.
+    pub may_lack_records: bool,
+    /// Without it, a delete that has been forgotten does not matter.
+    pub compaction: Option<Compaction>,
+    /// An end that the partition has had, and when, until fetches have reached that.
+    goal: Option<(i64, UnixMillis)>,
 }
 
 impl PartitionReader {
@@ -86,7 +78,7 @@ impl PartitionReader {
         let mut fetched = committed;
         for range in &skipped {
             if (range.first..=range.last).contains(&fetched.next_offset) {
-                fetched = PartitionPosition::at(range.last + 1);
+                fetched = PartitionPosition { next_offset: range.last + 1, leader_epoch: -1, ..fetched };
             }
         }
         Self {
@@ -94,6 +86,7 @@ impl PartitionReader {
             number,
             table: postgres_protocol::escape::escape_identifier(&origin.name),
             place,
+            may_lack_records: !skipped.is_empty(),
             skipped,
             committed,
             taken: committed,
@@ -105,7 +98,13 @@ impl PartitionReader {
             tried: 0,
             drained_at: None,
             current_at: None,
-            deleted_key: None,
+            drained_since: None,
+            stamp: None,
+            is_copying: false,
+            emptied_at: None,
+            share_bytes: None,
+            compaction: None,
+            goal: None,
         }
     }
 
@@ -126,24 +125,71 @@ impl PartitionReader {
         ))
     }
 
+    /// Older records would bring back the rows whose deletes are lost, so the topic must have only the snapshot.
+    pub fn remedy(&self) -> String {
+        format!(
+            "delete the topic's records, have Debezium make a new snapshot, and run ALTER SOURCE with RECOPY TABLE {}",
+            self.table
+        )
+    }
+
     pub fn check_no_gap(&self, earliest: i64) -> Result<()> {
         if earliest <= self.fetched.next_offset {
             return Ok(());
         }
-        let why = "Kafka deleted these records before they were read. A new snapshot by Debezium, and then RECOPY TABLE, makes up for them";
+        let why = format!("Kafka deleted these records before they were read. To make up for them, {}", self.remedy());
         Err(self.blame(self.fetched.next_offset, earliest - 1, &cannot_follow(why)))
     }
 
     pub fn gone_back(&self, end: i64) -> Error {
         cannot_follow(format!(
-            "Kafka has lost its records from offset {end} on, which Silt had read up to {}. Have Debezium make a new snapshot, \
-             and run ALTER SOURCE with RECOPY TABLE {}",
-            self.fetched.next_offset, self.table
+            "Kafka has lost its records from offset {end} on, which Silt had read up to {}. To go on, {}",
+            self.fetched.next_offset,
+            self.remedy()
         ))
     }
 
+    fn is_skipped(&self, first: i64, last: i64) -> bool {
+        self.skipped.iter().any(|range| range.first <= first && last <= range.last)
+    }
+
+    fn follows_hole(&self, batch: &KafkaBatch) -> bool {
+        let next = self.fetched.next_offset;
+        (next < batch.first_offset && !self.is_skipped(next, batch.first_offset - 1))
+            || (batch.is_thinned() && !self.is_skipped(next.max(batch.first_offset), batch.last_offset))
+    }
+
+    /// Compaction keeps each key's last record, but a delete only for a while. Any that is missing here was written after `whole_at`.
+    fn check_no_delete_forgotten(&self, asked: FetchTime) -> Result<()> {
+        let Some(compaction) = self.compaction else { return Ok(()) };
+        let now_millis = asked.unix_millis.0 + asked.instant.elapsed().as_millis() as u64;
+        if now_millis.saturating_sub(self.fetched.whole_at.0) < compaction.keeps_deletes_millis {
+            return Ok(());
+        }
+        let next = self.fetched.next_offset;
+        let limit = match compaction.is_compacted {
+            Some(_) => "the topic's delete.retention.ms",
+            None => "all that Silt allows unless its user has DESCRIBE_CONFIGS on the topic",
+        };
+        Err(cannot_follow(format!(
+            "Kafka has compacted records from offset {next} on before they were read, and may have forgotten deletes: the source \
+             was behind for over {} ms, {limit}. If the topic has a record of every row, run ALTER SOURCE with RECOPY TABLE {}. \
+             Otherwise {}",
+            compaction.keeps_deletes_millis,
+            self.table,
+            self.remedy()
+        )))
+    }
+
+    /// Even an idle partition's position is committed now and then, so that a later run knows how long it has been away.
+    pub fn has_news(&self) -> bool {
+        let idle_millis = self.taken.whole_at.0.saturating_sub(self.committed.whole_at.0);
+        self.taken.next_offset > self.committed.next_offset
+            || self.compaction.is_some_and(|it| idle_millis > (it.keeps_deletes_millis / 16).max(500))
+    }
+
     /// Takes the reply to a fetch from [`Self::fetched`].
-    pub fn accept(&mut self, reply: PartitionData, asked_at: UnixMillis) -> Result<()> {
+    pub fn accept(&mut self, reply: PartitionData, asked: FetchTime) -> Result<()> {
         if reply.diverging_epoch.end_offset >= 0 {
             return Err(self.gone_back(reply.diverging_epoch.end_offset));
         }
@@ -159,12 +205,24 @@ impl PartitionReader {
         aborted.sort_by_key(|transaction| std::cmp::Reverse(transaction.first_offset));
         let mut aborting = BTreeSet::new();
         let mut bytes = reply.records.unwrap_or_default();
-        while let Some(mut batch) = KafkaBatch::split_from(&mut bytes)? {
+        if self.share_bytes.is_some() {
+            // Records that wait would otherwise keep the whole of their reply in memory.
+            bytes = Bytes::copy_from_slice(&bytes);
+        }
+        let arrival = RecordArrival { at: Instant::now(), whole_at: self.fetched.whole_at };
+        while let Some(mut batch) = KafkaBatch::split_from(&mut bytes, arrival)? {
             while let Some(begun) = aborted.pop_if(|transaction| transaction.first_offset <= batch.last_offset) {
                 aborting.insert(begun.producer_id.0);
             }
             if batch.last_offset < self.fetched.next_offset {
                 continue;
+            }
+            if self.follows_hole(&batch) {
+                self.check_no_delete_forgotten(asked)?;
+                if !self.is_copying {
+                    self.fetched.thinned_until = reply.last_stable_offset;
+                    self.taken.thinned_until = reply.last_stable_offset;
+                }
             }
             self.fetched.next_offset = batch.last_offset + 1;
             self.fetched.leader_epoch = batch.leader_epoch;
@@ -178,28 +236,38 @@ impl PartitionReader {
             }
         }
         if self.fetched.next_offset >= reply.last_stable_offset {
-            self.drained_at = Some(asked_at);
+            self.drained_at = Some(asked.unix_millis);
+            self.drained_since = Some(asked.instant);
+            self.goal = None;
+        }
+        if self.fetched.next_offset >= reply.high_watermark {
+            self.emptied_at = Some(asked.unix_millis);
+        }
+        self.goal.get_or_insert((reply.last_stable_offset, asked.unix_millis));
+        if let Some((_, at)) = self.goal.take_if(|(end, _)| *end <= self.fetched.next_offset) {
+            self.fetched.whole_at = at;
         }
         Ok(())
     }
 
     /// The record that is so many after the next one, if it has been fetched.
     pub fn peek(&mut self, ahead: usize) -> Result<Option<&KafkaRecord>> {
-        let is_skipped = |first, last| self.skipped.iter().any(|range| range.first <= first && last <= range.last);
         while self.records.len() <= ahead
-            && let Some(batch) = self.batches.front_mut()
+            && let Some(&KafkaBatch { first_offset, last_offset, .. }) = self.batches.front()
         {
-            let KafkaBatch { first_offset, last_offset, .. } = *batch;
-            let record = if is_skipped(first_offset, last_offset) { Ok(None) } else { batch.next_record() };
+            let record =
+                if self.is_skipped(first_offset, last_offset) { Ok(None) } else { self.batches[0].next_record() };
             match record.map_err(|error| self.blame(first_offset, last_offset, &error))? {
-                Some(record) if record.offset < self.taken.next_offset || is_skipped(record.offset, record.offset) => {}
+                Some(record)
+                    if record.offset < self.taken.next_offset || self.is_skipped(record.offset, record.offset) => {}
                 Some(record) => self.records.push_back(record),
                 None => drop(self.batches.pop_front()),
             }
         }
         if self.records.is_empty() {
-            self.taken = PartitionPosition { deleted_lsn: self.taken.deleted_lsn, ..self.fetched };
-            self.current_at = self.current_at.max(self.drained_at);
+            self.taken =
+                PartitionPosition { witness: self.taken.witness, deleted_key: self.taken.deleted_key, ..self.fetched };
+            self.current_at = self.current_at.max(self.emptied_at);
         }
         Ok(self.records.get(ahead))
     }
@@ -209,8 +277,21 @@ impl PartitionReader {
         let record = self.records.pop_front().expect("a record is seen before it is passed");
         self.taken.next_offset = record.offset + 1;
         self.taken.leader_epoch = record.leader_epoch;
+        self.taken.witness = Some((record.offset, record.digest()));
+        let is_delete = self.stamp.take().is_some_and(|stamp| stamp.kind == RecordKind::Delete);
+        self.taken.deleted_key = if is_delete { record.key_digest() } else { 0 };
+        self.taken.whole_at = record.arrival.whole_at;
         self.tried = self.taken.next_offset;
         self.current_at = self.current_at.max(u64::try_from(record.unix_millis).ok().map(UnixMillis));
+    }
+
+    /// The next record, if it has been given its stamp.
+    pub fn first(&self) -> Option<(&KafkaRecord, &RecordStamp)> {
+        self.records.front().zip(self.stamp.as_ref())
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.share_bytes.is_none_or(|share| self.batches.iter().map(KafkaBatch::packed_bytes).sum::<usize>() <= share)
     }
 
     pub fn records_seen(&self) -> usize {

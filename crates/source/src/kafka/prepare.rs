@@ -1,19 +1,29 @@
 //! What comes before following: checking that Kafka is the one that the offsets are of, beginning copies, and finding where to read.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use silt_core::Result;
 use silt_core::catalog::{MirrorState, OriginTable};
+use silt_core::{ColumnDefault, Result, Schema, UnixMillis, Value};
 use silt_log::ddl::SourceEvent;
 
+use super::batches::KafkaRecord;
 use super::cluster::{EARLIEST, KafkaCluster, LATEST};
-use super::partition::{PartitionPosition, PartitionReader};
+use super::json::{ConnectSchema, unwrapped};
+use super::partition::PartitionReader;
+use super::position::PartitionPosition;
+use super::repeats::{TakenChanges, TopicFacts};
+use super::shapes::{self, DeclaredColumn, redescribe};
+use super::{older_rows, samples};
 use crate::rewrite;
 use crate::run::{SourceRun, cannot_follow, table_in};
 
-/// A record's time may be by the broker's clock, and its envelope's is by Debezium's.
-const CLOCK_SLACK_MILLIS: i64 = 600_000;
+/// Debezium's batches have 16 kB by default.
+const MIN_SHARE_BYTES: usize = 32 << 10;
+/// A source keeps one recent key for so many of the bytes that it may gather.
+const BYTES_PER_RECENT_KEY: usize = 40;
+const MIN_RECENT_KEYS: usize = 400;
 
 pub(super) fn topic_names(run: &SourceRun) -> Vec<String> {
     run.source.tables.iter().map(|table| &table.origin.topic.name).chain(&run.source.awaited_topics).cloned().collect()
@@ -35,38 +45,119 @@ pub(super) async fn connect(run: &SourceRun) -> Result<KafkaCluster> {
     Ok(cluster)
 }
 
-/// Returns a reader for each partition, at its committed position.
-pub(super) async fn readers(run: &mut SourceRun, cluster: &mut KafkaCluster) -> Result<Vec<PartitionReader>> {
+/// Reads each partition's last record again. It must be the same, unless Kafka has removed it.
+async fn check_witnesses(cluster: &mut KafkaCluster, table: &OriginTable, readers: &[PartitionReader]) -> Result<()> {
+    let witnesses = readers.iter().filter_map(|reader| Some((reader, reader.committed.witness?)));
+    let witnesses = Vec::from_iter(witnesses.filter(|(reader, (offset, _))| *offset < reader.backlog_end));
+    let ranges = witnesses
+        .iter()
+        .map(|&(reader, (offset, _))| samples::RecordRange {
+            partition: reader.number,
+            offsets: offset..offset + 1,
+            leader_epoch: if reader.committed.next_offset == offset + 1 { reader.committed.leader_epoch } else { -1 },
+        })
+        .collect();
+    let mut outcome = Ok(());
+    let compare = |at: usize, record: &KafkaRecord| {
+        let (reader, (offset, digest)) = witnesses[at];
+        if record.digest() == digest {
+            return ControlFlow::Continue(());
+        }
+        outcome = Err(cannot_follow(format!(
+            "{}: Kafka has lost records that Silt had read, and has another at offset {offset}. To go on, {}",
+            reader.place_text(),
+            reader.remedy()
+        )));
+        ControlFlow::Break(())
+    };
+    samples::visit(cluster, table, ranges, compare).await?;
+    outcome
+}
+
+/// A release before data version 17 did not note which types a user had chosen. The last records that it took tell that.
+async fn learn_types(run: &mut SourceRun, cluster: &mut KafkaCluster, readers: &[PartitionReader]) -> Result<()> {
+    let place = readers[0].place;
+    let known = run.source.tables[place].origin.clone();
+    let mut learned = OriginTable::clone(&known);
+    let learn = |_, record: &KafkaRecord| {
+        let schema = record.value.as_deref().and_then(|value| ConnectSchema::read(unwrapped(value).ok()?.0).ok()?);
+        if let Some(Ok(declared)) = schema.map(DeclaredColumn::of_envelope) {
+            shapes::note_types(&mut learned, &declared);
+        }
+        ControlFlow::Continue(())
+    };
+    samples::visit(cluster, &known, samples::tails(readers, 4), learn).await?;
+    if learned == *known { Ok(()) } else { redescribe(run, place, |origin| *origin = learned, []).await }
+}
+
+/// Returns a reader for each partition, at its committed position, and what each table has taken.
+pub(super) async fn readers(
+    run: &mut SourceRun,
+    cluster: &mut KafkaCluster,
+) -> Result<(Vec<PartitionReader>, Vec<TakenChanges>)> {
     begin_copies(run, cluster).await?;
     let mut stored = BTreeMap::from_iter(run.node.log().offsets(run.claim.task).await?);
-    let (mut readers, mut changes) = (Vec::new(), Vec::new());
-    for (place, table) in run.source.tables.iter().enumerate() {
+    let (mut readers, mut taken, mut changes) = (Vec::<PartitionReader>::new(), Vec::new(), Vec::new());
+    let source = run.source.clone();
+    let all_partitions: usize = cluster.layout.topics.values().map(|topic| topic.leaders.len()).sum();
+    for (place, table) in source.tables.iter().enumerate() {
         let topic = &table.origin.topic;
         let earliest = cluster.offsets_at(&topic.name, EARLIEST).await?;
         let latest = cluster.offsets_at(&topic.name, LATEST).await?;
+        let compaction = cluster.compaction_of(&topic.name).await?;
         let is_begun = stored.contains_key(&PartitionPosition::names(table.target(), 0)[0]);
-        let starts = match topic.truncated_at_micros {
-            // A partition that is new since then must be read whole.
-            _ if is_begun => earliest.keys().map(|&number| (number, 0)).collect(),
-            Some(micros) => cluster.offsets_at(&topic.name, (micros / 1000 - CLOCK_SLACK_MILLIS).max(0)).await?,
-            None => earliest.clone(),
-        };
-        for (number, start) in starts {
+        let first_reader = readers.len();
+        for (&number, &first) in &earliest {
             let names = PartitionPosition::names(table.target(), number);
             let known = PartitionPosition::take_from(&mut stored, &names);
-            let position = known.unwrap_or(PartitionPosition::at(if start < 0 { latest[&number] } else { start }));
-            if known.is_none() {
+            // A partition that is new since the table was begun must be read whole.
+            let mut start = if is_begun || topic.was_awaited { 0 } else { first };
+            // A copy that nobody asked for may lack nothing that its mirror had yet to read, however often it starts over.
+            if topic.truncation.is_some()
+                && let Some(old) =
+                    PartitionPosition::take_from(&mut stored, &PartitionPosition::names(table.mirror, number))
+            {
+                start = start.min(old.next_offset);
+            }
+            let whole_at = readers.get(first_reader).map_or(run.now(), |sibling| sibling.committed.whole_at);
+            let mut position = known.unwrap_or(PartitionPosition { whole_at, ..PartitionPosition::at(start) });
+            if position.whole_at == UnixMillis(0) {
+                position.whole_at = source.current_at.unwrap_or(UnixMillis(0));
+            }
+            if known != Some(position) {
                 changes.extend(names.into_iter().zip(position.stored()));
             }
             let mut reader = PartitionReader::new(&table.origin, place, number, position);
-            reader.check_no_gap(earliest[&number])?;
-            if reader.fetched.next_offset == earliest[&number] {
+            reader.check_no_gap(first)?;
+            if reader.fetched.next_offset == first {
                 // The broker may have forgotten the epoch along with the record.
                 reader.fetched.leader_epoch = -1;
             }
             reader.backlog_end = latest[&number];
+            reader.is_copying = table.state != MirrorState::Following;
+            reader.compaction = Some(compaction);
+            reader.may_lack_records |= compaction.is_compacted == Some(true) || (first > 0 && reader.is_copying);
+            reader.share_bytes =
+                (earliest.len() > 1).then(|| (run.node.gathered_bytes() / all_partitions).max(MIN_SHARE_BYTES));
             readers.push(reader);
         }
+        let own = &readers[first_reader..];
+        let has_passed_records = is_begun && own.iter().any(|reader| reader.committed.next_offset > 0);
+        if has_passed_records {
+            check_witnesses(cluster, &table.origin, own).await?;
+        }
+        if has_passed_records && topic.columns.is_empty() && own.iter().all(|it| it.committed.witness.is_none()) {
+            learn_types(run, cluster, own).await?;
+        }
+        let recent_keys = (run.node.gathered_bytes() / BYTES_PER_RECENT_KEY / source.tables.len()).max(MIN_RECENT_KEYS);
+        let facts = TopicFacts {
+            partitions: own.len(),
+            has_passed_records,
+            has_all_rows: topic.has_all_rows,
+            truncation: topic.truncation,
+            recent_keys,
+        };
+        taken.push(TakenChanges::take_from(&mut stored, table.target(), facts));
     }
     // The rest belong to tables that have left the source, or have been replaced.
     changes.extend(stored.into_keys().map(|name| (name, 0)));
@@ -75,7 +166,19 @@ pub(super) async fn readers(run: &mut SourceRun, cluster: &mut KafkaCluster) -> 
         transaction.workspace().offsets = changes;
         run.commit_ddl(transaction, run.position + 1).await?;
     }
-    Ok(readers)
+    Ok((readers, taken))
+}
+
+/// The schema with the types that the table is to have. It keeps what a user has chosen otherwise, such as an `order_by`.
+fn retyped(schema: &Schema, table: &OriginTable) -> Schema {
+    let mut schema = schema.clone();
+    for (column, new) in schema.columns.iter_mut().zip(&table.columns).filter(|(old, new)| old.ty != new.held_as) {
+        column.ty = new.held_as;
+        column.backfill = Value::Null;
+        column.default = ColumnDefault::Constant(Value::Null);
+        column.second_digits = None;
+    }
+    schema
 }
 
 /// A first copy goes straight to its table. A later one goes to a hidden table, or if it is a shard's, beside its old rows.
@@ -93,14 +196,21 @@ async fn begin_copies(run: &mut SourceRun, cluster: &KafkaCluster) -> Result<()>
         let id = cluster.layout.topic(&origin.topic.name)?.id();
         if origin.topic.id != id && !origin.topic.id.is_empty() {
             origin.topic.skipped.clear();
-            origin.topic.truncated_at_micros = None;
+            origin.topic.truncation = None;
         }
         origin.topic.id = id;
+        if table.state == MirrorState::Stale {
+            origin.topic.was_awaited = false;
+            origin.topic.has_all_rows = true;
+            shapes::begin_copy(&mut origin);
+        } else if !origin.topic.has_all_rows {
+            origin.topic.has_all_rows = !older_rows::has_rows(run, table.mirror).await?;
+        }
         described.push((place, Arc::new(origin)));
         if table.state == MirrorState::Stale && source.options.shard_column.is_none() {
             let mirror = table_in(transaction.workspace(), table.mirror).await?;
             let tablets = transaction.workspace().catalog().await?.tablets_of(&mirror).count();
-            hidden.push((place, mirror.schema.clone(), tablets as u32));
+            hidden.push((place, Arc::new(retyped(&mirror.schema, &table.origin)), tablets as u32));
             continue;
         }
         if table.state == MirrorState::Stale {

@@ -1,21 +1,29 @@
 //! The columns of a topic's table, and how they grow.
 //!
-//! Partitions are not in step, so records from before an `ALTER TABLE` may come after those from behind it. The table therefore has every
-//! column that any record has had, by name, in the widest of their types.
+//! A copy reads records from before and after each `ALTER TABLE`. The table therefore has every column that any record has had, by name,
+//! in a type that holds the values of them all.
 
-use silt_core::catalog::{OriginColumn, OriginTable, TopicBackfill};
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use silt_core::catalog::{ChangeVersion, OriginColumn, OriginTable, TopicColumn};
 use silt_core::{Class, ColumnType, Result};
+use silt_log::ddl::SourceEvent;
 
 use super::json::ConnectSchema;
+use super::stamp::{compare_at_best, is_postgres};
 use super::values::SentSpelling;
 use crate::postgres::describe::{FoundTable, in_key};
-use crate::run::cannot_follow;
+use crate::run::{SourceRun, cannot_follow};
 
 pub(super) struct DeclaredColumn {
     pub name: String,
     pub spelling: SentSpelling,
-    ty: ColumnType,
+    pub ty: ColumnType,
     default: Option<String>,
+    is_required: bool,
+    /// Whether the record at hand leaves out its large value, as it cannot for a column that has just been added.
+    pub is_unchanged: bool,
 }
 
 impl DeclaredColumn {
@@ -40,15 +48,25 @@ impl DeclaredColumn {
         let mut text = Vec::new();
         let default = schema.default.and_then(|json| spelling.write(json.get(), &mut text).ok());
         let default = default.and_then(|()| String::from_utf8(text).ok()).filter(|text| !stands_for_function(ty, text));
-        Self { name: schema.field, spelling, ty, default }
+        Self {
+            name: schema.field,
+            spelling,
+            ty,
+            default,
+            is_required: schema.optional == Some(false),
+            is_unchanged: false,
+        }
     }
 }
 
 /// Debezium gives a default such as `now()` as the zero of its type.
 fn stands_for_function(ty: ColumnType, default: &str) -> bool {
     match ty {
-        ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz => default.starts_with("1970-01-01"),
+        ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz => {
+            default.strip_prefix("1970-01-01").is_some_and(|time| time.bytes().all(|byte| b" T0:.Z".contains(&byte)))
+        }
         ColumnType::Uuid => default.bytes().all(|byte| b"0-".contains(&byte)),
+        ColumnType::Text => ["CURRENT_USER", "SESSION_USER", "CURRENT_ROLE", "CURRENT_SCHEMA"].contains(&default),
         _ => false,
     }
 }
@@ -81,6 +99,7 @@ pub(super) fn add_first_columns(table: &mut OriginTable, columns: &[DeclaredColu
             None,
         );
     }
+    note_types(table, columns);
 }
 
 /// Kafka keeps the order only of records with the same key, so the table's must be that.
@@ -97,45 +116,163 @@ pub(super) fn check_key<'a>(table: &OriginTable, key: impl Iterator<Item = &'a s
     )))
 }
 
-/// The table as it must be to hold such rows, if it is not so already. A shard's defaults are left out, since they would reach the
-/// others' rows.
+/// Commits a change to what is known of a table, and these events with it.
+pub(super) async fn redescribe<const N: usize>(
+    run: &mut SourceRun,
+    place: usize,
+    change: impl FnOnce(&mut OriginTable),
+    events: [SourceEvent; N],
+) -> Result<()> {
+    let mut origin = OriginTable::clone(&run.source.tables[place].origin);
+    change(&mut origin);
+    let mut transaction = run.begin().await?;
+    run.add_event(&mut transaction, SourceEvent::Described(vec![(place, Arc::new(origin))])).await?;
+    for event in events {
+        run.add_event(&mut transaction, event).await?;
+    }
+    run.commit_ddl(transaction, run.position).await
+}
+
+/// What is known of each column, with what a release before data version 17 has noted.
+pub(super) fn histories(table: &OriginTable) -> Vec<TopicColumn> {
+    let mut histories = table.topic.columns.clone();
+    histories.resize_with(table.columns.len(), TopicColumn::default);
+    for old in &table.topic.backfills {
+        let micros = old.added_by_micros.unwrap_or(i64::MAX).max(0) as u64;
+        let history = &mut histories[old.column];
+        history.added_by =
+            Some(ChangeVersion { changed_at_micros: micros, sent_at_micros: micros, ..ChangeVersion::default() });
+        history.backfill = Some(old.text.clone());
+        history.has_older_rows = true;
+    }
+    histories
+}
+
+/// Notes the columns whose types hold the declared ones.
+pub(super) fn note_types(table: &mut OriginTable, declared: &[DeclaredColumn]) {
+    table.topic.columns = histories(table);
+    table.topic.backfills.clear();
+    for (column, history) in table.columns.iter().zip(&mut table.topic.columns) {
+        history.follows_type |= declared.iter().any(|it| it.name == column.name && it.ty.widens_to(column.held_as));
+    }
+}
+
+/// A copy finds out for itself which rows are older than a column, unless it knows their value.
+pub(super) fn begin_copy(table: &mut OriginTable) {
+    for history in table.topic.columns.iter_mut().filter(|it| !it.has_older_rows || it.backfill.is_none()) {
+        *history = TopicColumn {
+            follows_type: history.follows_type,
+            renamed_from: history.renamed_from,
+            ..TopicColumn::default()
+        };
+    }
+    // Each is there again from the first record that has it.
+    table.topic.columns.iter_mut().for_each(|history| history.is_gone = history.added_by.is_some());
+}
+
+/// The column that has vanished from where this one appears, and whether only a rename can have done that.
+fn predecessor(
+    table: &OriginTable,
+    declared: &[DeclaredColumn],
+    at: usize,
+    version: &ChangeVersion,
+) -> Option<(usize, bool)> {
+    let live = table.columns.iter().zip(&table.topic.columns).enumerate();
+    let live = Vec::from_iter(live.filter(|(_, (_, history))| history.added_by.is_some() && !history.is_gone));
+    let place_of = |sent: &DeclaredColumn| live.iter().position(|(_, (column, _))| column.name == sent.name);
+    let after_neighbor = (0..at).rev().find_map(|earlier| Some(place_of(&declared[earlier])? + at - earlier));
+    let &(old, (column, _)) = live.get(after_neighbor.unwrap_or(at))?;
+    let new = &declared[at];
+    let is_alike = new.ty.widens_to(column.held_as) || column.held_as.widens_to(new.ty);
+    // PostgreSQL adds columns only at the end.
+    let next = declared.iter().enumerate().skip(at).find_map(|(later, sent)| Some((later, place_of(sent)?)));
+    let is_amid_others = next.is_some_and(|(later, place)| place + at == after_neighbor.unwrap_or(at) + later);
+    let is_sure = is_postgres(version) && (is_amid_others || (new.is_unchanged && live.len() == declared.len()));
+    (is_alike && declared.iter().all(|it| it.name != column.name)).then_some((old, is_sure))
+}
+
+/// The table as it must be to take a record with these columns, if it is not so already.
 pub(super) fn grown(
     known: &OriginTable,
-    columns: &[DeclaredColumn],
+    declared: &[DeclaredColumn],
     is_shard: bool,
-    now_micros: Option<i64>,
+    version: &ChangeVersion,
 ) -> Result<Option<FoundTable>> {
     let mut table = known.clone();
     let mut backfills = vec![None; known.columns.len()];
-    for DeclaredColumn { name, ty, default, .. } in columns {
-        if let Some(column) = table.columns.iter_mut().find(|column| column.name == *name) {
-            let misfit = || {
-                cannot_follow(format!("{}.{name} is {}, and cannot hold the record's {ty}", known.name, column.held_as))
-            };
-            column.held_as = holder(column.held_as, *ty).ok_or_else(misfit)?;
-            continue;
+    for new in declared.iter().filter(|it| known.columns.iter().all(|column| column.name != it.name)) {
+        // A shard's would reach the others' rows.
+        backfills.push(new.default.clone().filter(|_| !is_shard));
+        add_column(&mut table, &new.name, new.ty, None, None);
+    }
+    note_types(&mut table, declared);
+    let before = table.clone();
+    for (at, (column, history)) in table.columns.iter_mut().zip(&mut table.topic.columns).enumerate() {
+        let sent_at = declared.iter().position(|it| it.name == column.name);
+        let sent = sent_at.map(|at| &declared[at]);
+        match (history.added_by, sent) {
+            (None, None) => history.has_older_rows = true,
+            (None, Some(sent)) => {
+                history.has_older_rows |= at >= known.columns.len();
+                history.added_by = Some(*version);
+                let renamed = sent_at.and_then(|at| predecessor(&before, declared, at, version));
+                if let Some((old, is_sure)) = renamed.or(history.renamed_from.map(|old| (old, false))) {
+                    history.renamed_from = Some(old);
+                    history.needs_fill = is_sure;
+                    history.may_lack_values = !is_sure;
+                    backfills[at] = None;
+                } else {
+                    history.backfill.clone_from(&sent.default);
+                    history.needs_fill = history.has_older_rows && sent.default != backfills[at];
+                    history.may_lack_values = history.has_older_rows && sent.is_required && sent.default.is_none();
+                }
+            }
+            (Some(first), Some(_)) if first == *version => history.is_gone = false,
+            (Some(first), _) if compare_at_best(version, &first) == Ordering::Greater => {
+                history.is_gone |= sent.is_none();
+                history.may_lack_values &= sent.is_some_and(|it| it.is_required || history.renamed_from.is_some());
+            }
+            _ => {}
         }
-        let default = default.clone().filter(|_| !is_shard);
-        let backfill = |text| TopicBackfill { column: backfills.len(), text, added_by_micros: now_micros };
-        table.topic.backfills.extend(default.clone().map(backfill));
-        backfills.push(default);
-        add_column(&mut table, name, *ty, None, None);
+        let Some(&DeclaredColumn { ty, .. }) = sent else { continue };
+        if history.follows_type || !converts(ty, column.held_as) {
+            column.held_as =
+                holder(column.held_as, ty).ok_or_else(|| misfit(known, &column.name, column.held_as, ty))?;
+        }
     }
     Ok((table != *known).then(|| FoundTable { table, backfills, ..FoundTable::default() }))
 }
 
-/// The type that a column needs in order to take values of another as well. A user may have chosen it, so it is kept where it can be.
+pub(super) fn misfit(table: &OriginTable, column: &str, held: ColumnType, sent: ColumnType) -> silt_core::Error {
+    cannot_follow(format!(
+        "{}.{column} is {held}, and cannot hold the record's {sent}: take the table out by ALTER SOURCE with DROP TABLE, make it anew \
+         with a type that holds both, and ADD it again",
+        table.name
+    ))
+}
+
+/// Whether a user who has chosen a column's type can have meant it for such values.
+fn converts(sent: ColumnType, chosen: ColumnType) -> bool {
+    use ColumnType::*;
+    match (chosen, sent) {
+        (Array(_), Array(_)) => converts(sent.item(), chosen.item()),
+        (_, Text) | (Boolean, SmallInt) | (Time, Interval) => true,
+        (Numeric { .. }, _) => sent.class() == Class::Float,
+        _ => false,
+    }
+}
+
+/// A type that holds the values of both, or else refuses them, and changes none.
 fn holder(held: ColumnType, sent: ColumnType) -> Option<ColumnType> {
     use ColumnType::*;
+    let is_number = |ty: ColumnType| matches!(ty, Real | Double) || ty.widens_to(AnyNumeric);
     match (held, sent) {
-        (Array(_), Array(_)) => {
-            holder(held.item(), sent.item()).map(ColumnType::array).filter(|it| held.widens_to(*it))
-        }
+        (Array(_), Array(_)) => holder(held.item(), sent.item()).map(ColumnType::array),
         _ if sent.widens_to(held) => Some(held),
-        (Text | Varchar { .. } | Char { .. }, _) | (_, Text) | (Jsonb, Json) | (Boolean, SmallInt) => Some(held),
-        (Timestamp | TimestampTz, Date | Timestamp) | (Time | Interval, Time | Interval) => Some(held),
-        (Numeric { .. } | AnyNumeric, _) if matches!(sent.class(), Class::Float) => Some(held),
+        (Text | Varchar { .. } | Char { .. }, _) | (Jsonb, Json) | (Interval, Time) => Some(held),
+        (Timestamp | TimestampTz, Date | Timestamp) => Some(held),
+        (_, Text) | (Date, Timestamp) | (Time, Interval) => Some(sent),
         _ if held.widens_to(sent) => Some(sent),
-        _ => Some(AnyNumeric).filter(|&any| held.widens_to(any) && sent.widens_to(any)),
+        _ => (is_number(held) && is_number(sent)).then_some(AnyNumeric),
     }
 }

@@ -1,19 +1,19 @@
 //! Gives a topic its table: the one of its name if that exists, and otherwise one made from its first record's schema.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use silt_core::catalog::{DatabaseSource, OriginTable, OriginTopic, Table};
 use silt_core::error::SqlState;
-use silt_core::{ColumnDefault, ColumnType, Error, RelationName, Result, UnixMillis};
+use silt_core::{ColumnDefault, ColumnType, Error, RelationName, Result};
 use silt_log::Ddl;
 use silt_log::ddl::{SourceAlteration, SourceDdl};
 use silt_txn::workspace::Workspace;
 
 use super::batches::KafkaRecord;
 use super::cluster::{EARLIEST, KafkaCluster};
-use super::fetches::{BrokerFetches, FetchTerms};
 use super::json::{ConnectSchema, JsonMembers, parse, unwrapped};
-use super::partition::{PartitionPosition, PartitionReader};
+use super::samples::{self, RecordRange};
 use super::shapes::{self, DeclaredColumn};
 use crate::address::OriginAddress;
 use crate::columns::create_mirror;
@@ -84,6 +84,7 @@ async fn add_topic(
     let alter = |alteration| Ddl::Source(SourceDdl::Alter(source.name.clone(), alteration));
     let mut table = bare_table(topic);
     table.schema.clone_from(&source.options.schema);
+    table.topic.was_awaited = source.awaited_topics.iter().any(|awaited| awaited == topic);
     let name = RelationName::new(&table.schema, &table.name);
     let catalog = workspace.fresh_catalog().await?;
     match (catalog.table_named(&name), first_change(cluster, topic).await?) {
@@ -105,6 +106,7 @@ async fn add_topic(
             let key = Vec::from_iter(key.0.iter().map(|(name, _)| &**name));
             shapes::add_first_columns(&mut table, &columns, &key);
             shapes::check_key(&table, key.into_iter())?;
+            table.topic.has_all_rows = true;
             create_mirror(workspace, &table, &source.options).await?;
         }
         (None, None) => {
@@ -167,28 +169,20 @@ fn adopt(table: &mut OriginTable, mirror: &Table, shard_column: Option<&str>) ->
 
 /// A committed record from the topic's beginning that is neither a tombstone nor a `TRUNCATE`.
 pub(super) async fn first_change(cluster: &mut KafkaCluster, topic: &str) -> Result<Option<KafkaRecord>> {
-    let table = bare_table(topic);
-    let starts = cluster.offsets_at(topic, EARLIEST).await?.into_iter();
-    let mut readers = Vec::from_iter(
-        starts.map(|(number, start)| PartitionReader::new(&table, 0, number, PartitionPosition::at(start))),
-    );
-    let mut fetches = BrokerFetches::default();
     let is_truncate = |value: &[u8]| {
         let envelope = unwrapped(value).and_then(|(_, payload)| parse::<JsonMembers>(payload));
         envelope.is_ok_and(|envelope| envelope.0.contains(&("op".into(), "\"t\"")))
     };
-    while readers.iter().any(|reader| reader.drained_at.is_none()) {
-        let terms = FetchTerms { now: UnixMillis(0), max_bytes: 256 << 10, max_wait_ms: 0 };
-        fetches.start(cluster, &readers, |index| readers[index].drained_at.is_none(), terms).await?;
-        fetches.receive(cluster, &mut readers).await?;
-        for reader in &mut readers {
-            while let Some(record) = reader.peek(0)? {
-                if record.value.as_deref().is_some_and(|value| !is_truncate(value)) {
-                    return Ok(Some(record.clone()));
-                }
-                reader.advance();
-            }
+    let everything =
+        cluster.layout.topic(topic)?.leaders.keys().map(|&number| RecordRange::new(number, 0..i64::MAX)).collect();
+    let mut first = None;
+    let take_first = |_, record: &KafkaRecord| {
+        if record.value.as_deref().is_none_or(is_truncate) {
+            return ControlFlow::Continue(());
         }
-    }
-    Ok(None)
+        first = Some(record.clone());
+        ControlFlow::Break(())
+    };
+    samples::visit(cluster, &bare_table(topic), everything, take_first).await?;
+    Ok(first)
 }

@@ -26,6 +26,7 @@ const MINUS_INFINITE_DAY: i64 = -2_147_472_691;
 const LEAST_INFINITE_TIME: u64 = 9_223_372_036_825_200_000;
 /// As milliseconds, this reaches past the year 9999. As microseconds, it reaches 1978.
 const EITHER_UNIT: u64 = 260_000_000_000_000;
+const DAY_MILLIS: i64 = 86_400_000;
 const MAX_DECIMAL_BYTES: usize = 64 << 10;
 const MAX_ARRAY_BYTES: usize = 16 << 20;
 
@@ -33,7 +34,11 @@ const MAX_ARRAY_BYTES: usize = 16 << 20;
 pub(super) enum SentSpelling {
     /// A string's own text, or else the JSON as it is.
     Plain,
+    /// A `REAL` in a column that has become `DOUBLE PRECISION`, where it keeps its exact value.
+    WidenedReal,
     Bytes,
+    /// A string of bits that is held as its bytes.
+    PackedBits,
     Bits {
         length: usize,
     },
@@ -55,6 +60,7 @@ pub(super) enum SentSpelling {
     },
     /// Microseconds, unless it could be milliseconds.
     EitherTimestamp,
+    EitherTime,
     ZonedTimestamp,
     Duration,
     Array(Box<Self>),
@@ -90,6 +96,7 @@ impl SentSpelling {
             ("Bits", _) if let Some(length @ 0..=4096) = parameter("length") => {
                 (Self::Bits { length: length as usize }, Text)
             }
+            ("Bits", _) => (Self::PackedBits, Bytea),
             (_, "boolean") => (Self::Plain, Boolean),
             (_, "int8" | "int16") => (Self::Plain, SmallInt),
             (_, "int32") => (Self::Plain, Int),
@@ -115,6 +122,7 @@ impl SentSpelling {
             (ColumnType::Numeric { scale, .. }, None) => Self::EitherDecimal { scale: scale.into() },
             (ColumnType::AnyNumeric, _) => Self::ScaledDecimal,
             (ColumnType::Date, _) => Self::Days,
+            (ColumnType::Time, _) if column.type_modifier < 0 => Self::EitherTime,
             (ColumnType::Time, _) => Self::Time { unit_micros },
             (ColumnType::Timestamp, _) if column.type_modifier < 0 => Self::EitherTimestamp,
             (ColumnType::Timestamp, _) => Self::Timestamp { unit_micros },
@@ -130,6 +138,9 @@ impl SentSpelling {
         match (self, json.as_bytes()[0]) {
             (_, b'"') if !json.contains('\\') => self.write_string(&json[1..json.len() - 1], out)?,
             (_, b'"') => self.write_string(&parse::<JsonText>(json)?.0, out)?,
+            (Self::WidenedReal, _) => {
+                put(out, format_args!("{:e}", f64::from(json.parse::<f32>().map_err(cannot_follow)?)))
+            }
             (Self::Array(item), b'[') => item.write_array(json, out)?,
             (Self::ScaledDecimal | Self::Decimal { .. } | Self::EitherDecimal { .. }, b'{') => {
                 #[derive(Deserialize)]
@@ -156,7 +167,7 @@ impl SentSpelling {
                 .map_err(|_| cannot_follow("its bytes are not in base 64: leave binary.handling.mode as it comes"))
         };
         match *self {
-            Self::Bytes => {
+            Self::Bytes | Self::PackedBits => {
                 out.extend(b"\\x");
                 output::hex(&bytes()?, out);
             }
@@ -198,7 +209,12 @@ impl SentSpelling {
             (Self::Time { unit_micros }, _) => {
                 write_duration(number.checked_mul(*unit_micros).ok_or_else(misfit)?, out)
             }
-            (Self::Duration, micros) => write_duration(micros, out),
+            (Self::EitherTime, 1..=DAY_MILLIS) => {
+                return Err(cannot_follow(format!(
+                    "{number} may be in milliseconds or microseconds: make the column a TIME(3) for the first, or a TIME(6)"
+                )));
+            }
+            (Self::Duration | Self::EitherTime, micros) => write_duration(micros, out),
             (Self::Timestamp { .. } | Self::EitherTimestamp, _) if number.unsigned_abs() >= LEAST_INFINITE_TIME => {
                 output::timestamp(number.saturating_mul(2), None, out);
             }
@@ -288,9 +304,21 @@ pub(super) fn is_unavailable(json: &str) -> bool {
     }
 }
 
-/// Whether Debezium has no such stand-in for this type, and so sends a null.
-pub(super) fn lacks_stand_in(ty: ColumnType) -> bool {
-    use ColumnType::*;
-    matches!(ty, Array(_))
-        && !matches!(ty.item(), Text | Varchar { .. } | Char { .. } | Json | Jsonb | Bytea | Uuid | Int | BigInt | Date)
+/// Whether Debezium may have no such stand-in for this column, and so send a null.
+pub(super) fn may_lack_stand_in(ty: ColumnType, spelling: &SentSpelling) -> bool {
+    matches!(ty, ColumnType::Array(_) | ColumnType::AnyNumeric)
+        || matches!(spelling, SentSpelling::PackedBits | SentSpelling::Bits { .. })
+}
+
+/// Whether Debezium may have made this value up, for a column of an old row that PostgreSQL did not send.
+pub(super) fn is_blank(json: &str) -> bool {
+    let text = json.trim_matches('"');
+    matches!(text, "null" | "false" | "{}" | "[]" | "AA==" | "P0Y0M0DT0H0M0S")
+        || text.ends_with(r#""AA=="}"#)
+        || text.trim_start_matches("1970-01-01T").bytes().all(|byte| b"0-:.Z".contains(&byte))
+}
+
+/// Whether this number of microseconds may stand for an interval's days or months.
+pub(super) fn is_rough_interval(json: &str) -> bool {
+    json.parse::<i64>().is_ok_and(|micros| (micros / 1000).abs() >= DAY_MILLIS)
 }

@@ -1,0 +1,481 @@
+//! Follows a source's partitions. Each commit has all the records that have arrived since the one before, and the offsets after them.
+
+mod pairs;
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use silt_core::catalog::{MirrorState, OriginTable, SourceSlot, SourceState};
+use silt_core::{Error, Result, UnixMillis};
+use silt_log::ddl::SourceEvent;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::batches::KafkaRecord;
+use super::cluster::KafkaCluster;
+use super::envelope::{TopicChange, TopicReader};
+use super::fetches::{BrokerFetches, FetchTerms, SHORT_WAIT_MS};
+use super::key_changes::WaitingHalves;
+use super::merge::TopicMerge;
+use super::partition::PartitionReader;
+use super::position::PartitionPosition;
+use super::repeats::{PartitionTail, RecordVerdict, TakenChanges};
+use super::stamp::RecordStamp;
+use super::{older_rows, retyping, samples};
+use crate::apply::ChangeApplier;
+use crate::changes::SentChange;
+use crate::postgres::describe::FoundTable;
+use crate::postgres::pgoutput::SentValue;
+use crate::run::{SourceRun, cannot_follow, is_lasting};
+
+const NULL_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Why a follower has ended, other than by an error.
+pub(super) enum FollowerEnding {
+    /// It has reached its limits, the partitions or their leaders have changed, or older rows must be filled in.
+    Outdated,
+    /// These awaited topics have records now.
+    TopicsBegun(Vec<String>),
+    /// Only a new copy can make the table into this.
+    NeedsCopy { place: usize, table: Box<OriginTable> },
+    /// The positions of the table's database have begun anew. If that may have undone changes, the source stops once, and says so.
+    Reset { place: usize, at_micros: u64, doubt: Option<String> },
+}
+
+/// By the place of the table and the number of the partition.
+pub(super) type OffsetLimits = BTreeMap<(usize, i32), i64>;
+
+/// What has come of a reader's turn.
+enum Turn {
+    /// It has moved, or may try its record again.
+    Done,
+    /// It has moved, and so has this other reader, which had the other half.
+    Met(usize),
+    Waits,
+    Ends(FollowerEnding),
+}
+
+struct FollowedTopic {
+    records: TopicReader,
+    taken: TakenChanges,
+    readers: Range<usize>,
+    partitions_counted_at: Option<Instant>,
+}
+
+pub(super) struct TopicFollower<'a> {
+    applier: ChangeApplier<'a>,
+    cluster: KafkaCluster,
+    fetches: BrokerFetches,
+    readers: Vec<PartitionReader>,
+    /// By the places of their tables.
+    topics: Vec<FollowedTopic>,
+    waiting: WaitingHalves,
+    /// That of the last commit that was begun. It grows by one for each offset that is passed.
+    position: u64,
+    changes_per_commit: Option<usize>,
+    open_changes: usize,
+    /// Those of the open changes that belong to a copy.
+    copied_rows: u64,
+    /// The reader and the offset of the record that is being written.
+    suspect: Option<(usize, i64)>,
+    /// What [`older_rows::lacking_values`] last said.
+    lacking_values: Option<String>,
+    next_null_search: Instant,
+}
+
+impl<'a> TopicFollower<'a> {
+    pub fn new(
+        run: &'a mut SourceRun,
+        cluster: KafkaCluster,
+        readers: Vec<PartitionReader>,
+        taken: Vec<TakenChanges>,
+        changes_per_commit: Option<usize>,
+    ) -> Self {
+        let first_reader = |place| readers.partition_point(|reader| reader.place < place);
+        let topics = taken.into_iter().enumerate().map(|(place, taken)| FollowedTopic {
+            records: TopicReader::new(&run.source.tables[place].origin, &run.source.options),
+            taken,
+            partitions_counted_at: None,
+            readers: first_reader(place)..first_reader(place + 1),
+        });
+        Self {
+            topics: topics.collect(),
+            position: run.position,
+            applier: ChangeApplier::new(run),
+            cluster,
+            readers,
+            fetches: BrokerFetches::default(),
+            waiting: WaitingHalves::default(),
+            changes_per_commit,
+            open_changes: 0,
+            copied_rows: 0,
+            suspect: None,
+            lacking_values: None,
+            next_null_search: Instant::now(),
+        }
+    }
+
+    pub async fn run(&mut self, mut survey: AbortOnDropHandle<Result<FollowerEnding>>) -> Result<FollowerEnding> {
+        loop {
+            self.fetch().await?;
+            if let Some(ending) = self.take_arrived().await? {
+                return Ok(ending);
+            }
+            if self.changes_per_commit.is_some() && self.readers.iter().all(PartitionReader::is_at_limit) {
+                return self.commit().await.map(|()| FollowerEnding::Outdated);
+            }
+            self.fetch().await?;
+            self.report().boxed().await?;
+            let is_idle = !self.applier.is_committing();
+            let has_news = self.readers.iter().any(PartitionReader::has_news);
+            let next_commit = self.applier.last_commit + self.applier.run.node.commit_interval();
+            if is_idle && !has_news {
+                self.applier.run.note_current(self.current_at());
+            } else if is_idle && next_commit <= Instant::now() {
+                self.commit().await?;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                outcome = self.applier.settle(), if !is_idle => outcome?,
+                ending = &mut survey, if self.changes_per_commit.is_none() => return ending.map_err(Error::internal)?,
+                outcome = self.fetches.receive(&mut self.cluster, &mut self.readers) => outcome?,
+                () = sleep_until(next_commit), if is_idle && has_news => {}
+            }
+        }
+    }
+
+    pub async fn conclude(
+        mut self,
+        outcome: Result<FollowerEnding>,
+        tried: &mut OffsetLimits,
+    ) -> Result<FollowerEnding> {
+        let moved = self.readers.iter().filter(|reader| reader.tried > 0);
+        *tried = moved.map(|reader| ((reader.place, reader.number), reader.tried)).collect();
+        // The run may go on, so it must know its position.
+        self.applier.settle().await?;
+        match (outcome, self.suspect) {
+            (Err(error), Some((reader, offset))) if is_lasting(&error) && self.changes_per_commit == Some(1) => {
+                Err(self.readers[reader].blame(offset, offset, &error))
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    async fn fetch(&mut self) -> Result<()> {
+        let readers = &self.readers;
+        // A reader that is left out may soon want more, and cannot ask until this fetch is back.
+        let max_wait_ms = if readers.iter().all(PartitionReader::has_room) { 500 } else { SHORT_WAIT_MS };
+        let terms =
+            FetchTerms { now: self.applier.run.now(), max_bytes: self.applier.run.node.gathered_bytes(), max_wait_ms };
+        self.fetches
+            .start(
+                &mut self.cluster,
+                readers,
+                |index| readers[index].has_room() && !readers[index].is_at_limit(),
+                terms,
+            )
+            .await
+    }
+
+    /// Ends the copies once they are in, and clears an old error once every partition has been heard from.
+    async fn report(&mut self) -> Result<()> {
+        let source = &self.applier.run.source;
+        let is_in = |reader: &PartitionReader| {
+            reader.taken.next_offset >= reader.backlog_end
+                || source.tables[reader.place].state == MirrorState::Following
+        };
+        if source.needs_copy() && self.readers.iter().all(is_in) {
+            self.end_copies().boxed().await?;
+        }
+        if self.readers.iter().any(|reader| reader.current_at.or(reader.drained_at).is_none()) {
+            return Ok(());
+        }
+        if !self.applier.run.source.tables.iter().any(|table| older_rows::may_lack_values(&table.origin)) {
+            self.lacking_values = None;
+        } else if self.next_null_search <= Instant::now() {
+            let began = Instant::now();
+            self.commit().await?;
+            self.applier.settle().await?;
+            self.lacking_values = older_rows::lacking_values(self.applier.run).boxed().await?;
+            self.next_null_search = Instant::now() + NULL_SEARCH_INTERVAL.max(began.elapsed() * 20);
+        }
+        let truncated = self.topics.iter().find(|topic| topic.taken.has_truncated_rows()).map(|topic| {
+            let reader = &self.readers[topic.readers.start];
+            format!(
+                "one of the tables that share topic '{}' was truncated, and its rows remain. To remove them, {}",
+                reader.topic,
+                reader.remedy()
+            )
+        });
+        self.applier.run.report(SourceState::Running, truncated.or_else(|| self.lacking_values.clone())).await
+    }
+
+    async fn end_copies(&mut self) -> Result<()> {
+        self.commit().await?;
+        let mut transaction = self.applier.take_settled().await?;
+        let run = &*self.applier.run;
+        for (place, table) in run.source.tables.iter().enumerate() {
+            if table.copy.is_some() {
+                retyping::retype_mirror(run, &mut transaction, place, &table.origin).await?;
+            }
+            let mut origin = OriginTable::clone(&table.origin);
+            if origin.topic.truncation.take().is_some() {
+                run.add_event(&mut transaction, SourceEvent::Described(vec![(place, Arc::new(origin))])).await?;
+            }
+        }
+        self.applier.put_back(transaction);
+        self.readers.iter_mut().for_each(|reader| reader.is_copying = false);
+        let slot = SourceSlot { name: String::new(), timeline: String::new() };
+        let rows = self.applier.run.progress(|progress| std::mem::take(&mut progress.rows_copied));
+        self.applier.add_event(SourceEvent::Copied { slot, rows }).await?;
+        self.commit().await
+    }
+
+    fn current_at(&self) -> Option<UnixMillis> {
+        self.readers.iter().map(|reader| reader.current_at).fold(Some(self.applier.run.now()), Option::min)
+    }
+
+    async fn commit(&mut self) -> Result<()> {
+        let mut offsets = Vec::from_iter(self.topics.iter_mut().flat_map(|topic| topic.taken.take_uncommitted()));
+        for reader in self.readers.iter_mut().filter(|reader| reader.has_news()) {
+            let names = PartitionPosition::names(self.applier.run.source.tables[reader.place].target(), reader.number);
+            let numbers = names.into_iter().zip(reader.taken.stored()).zip(reader.committed.stored());
+            offsets.extend(numbers.filter(|((_, new), old)| new != old).map(|(changed, _)| changed));
+            self.position += (reader.taken.next_offset - reader.committed.next_offset).min(i32::MAX.into()) as u64;
+            reader.committed = reader.taken;
+        }
+        self.applier.set_offsets(offsets).await?;
+        self.applier.commit(self.position, self.current_at()).boxed().await?;
+        if self.changes_per_commit.is_some() {
+            self.applier.settle().await?;
+        }
+        self.open_changes = 0;
+        let rows = std::mem::take(&mut self.copied_rows);
+        self.applier.run.progress(|progress| progress.rows_copied += rows);
+        metrics::counter!("silt_source_rows_copied_total").increment(rows);
+        Ok(())
+    }
+
+    /// Takes every record that has been fetched, and need not wait for another.
+    async fn take_arrived(&mut self) -> Result<Option<FollowerEnding>> {
+        for place in 0..self.topics.len() {
+            let topic = self.topics[place].readers.clone();
+            let mut merge = TopicMerge::default();
+            topic.clone().try_for_each(|index| self.offer(index, &mut merge))?;
+            loop {
+                let is_held_up = |index| self.waiting.hold_up(topic.clone(), &self.readers[index]);
+                let (index, may_wait) = match merge.pop(&self.readers, is_held_up) {
+                    Some(index) => (index, true),
+                    None if let Some(index) = self.waiting.take_forsaken(topic.clone(), &self.readers) => {
+                        merge.withdraw(index);
+                        (index, false)
+                    }
+                    None => break,
+                };
+                match self.take_turn(index, may_wait).await? {
+                    Turn::Done => {}
+                    Turn::Met(partner) => {
+                        merge.withdraw(partner);
+                        self.offer(partner, &mut merge)?;
+                    }
+                    Turn::Waits => continue,
+                    Turn::Ends(ending) => return Ok(Some(ending)),
+                }
+                self.waiting.0.remove(&index);
+                if self.applier.is_full || self.changes_per_commit.is_some_and(|most| self.open_changes >= most) {
+                    self.commit().boxed().await?;
+                }
+                self.suspect = None;
+                self.offer(index, &mut merge)?;
+                tokio::task::consume_budget().await;
+            }
+        }
+        Ok(None)
+    }
+
+    fn offer(&mut self, index: usize, merge: &mut TopicMerge) -> Result<()> {
+        self.stamp_first(index)?;
+        merge.offer(index, &self.readers[index]);
+        Ok(())
+    }
+
+    /// Moves past the tombstone of a delete, and reads the stamp of the next record.
+    fn stamp_first(&mut self, index: usize) -> Result<()> {
+        let reader = &mut self.readers[index];
+        let deleted_key = reader.taken.deleted_key;
+        if reader.peek(0)?.is_some_and(|record| record.value.is_none() && record.key_digest() == deleted_key) {
+            reader.advance();
+        }
+        if reader.stamp.is_none() {
+            let records = &mut self.topics[reader.place].records;
+            reader.stamp = reader.peek(0)?.map(|record| records.stamp(record));
+        }
+        Ok(())
+    }
+
+    /// Returns the stamp of the reader's next record, which is blamed for any error.
+    fn suspect_first(&mut self, index: usize) -> RecordStamp {
+        let reader = &mut self.readers[index];
+        let (&KafkaRecord { offset, .. }, &stamp) = reader.first().expect("a record is stamped before its turn");
+        reader.tried = offset + 1;
+        self.suspect = Some((index, offset));
+        stamp
+    }
+
+    async fn take_turn(&mut self, index: usize, may_wait: bool) -> Result<Turn> {
+        let PartitionReader { place, number, tried, .. } = self.readers[index];
+        let stamp = self.suspect_first(index);
+        let topic = &self.applier.run.source.tables[place].origin.topic;
+        let at_micros = stamp.version.changed_at_micros;
+        match self.topics[place].taken.judge(number, &stamp)? {
+            RecordVerdict::New if let Some(half) = self.half_of(index) => {
+                return match self.meet(index, half).boxed().await? {
+                    Turn::Waits if may_wait => {
+                        self.readers[index].tried = tried;
+                        self.suspect = None;
+                        self.waiting.0.entry(index).or_insert(half);
+                        Ok(Turn::Waits)
+                    }
+                    Turn::Waits if self.may_lack_partition(index).boxed().await? => {
+                        Ok(Turn::Ends(FollowerEnding::Outdated))
+                    }
+                    Turn::Waits => self.take(index).boxed().await,
+                    turn => Ok(turn),
+                };
+            }
+            RecordVerdict::New => return self.take(index).await,
+            RecordVerdict::SnapshotRestarts => {
+                self.truncate(place).boxed().await?;
+                return self.take(index).boxed().await;
+            }
+            RecordVerdict::Outdated => self.readers[index].advance(),
+            RecordVerdict::PartialTruncate => {
+                self.topics[place].taken.note_partial_truncate(&stamp);
+                self.readers[index].advance();
+            }
+            RecordVerdict::NeedsRecall => self.recall(place).boxed().await?,
+            RecordVerdict::LateTruncate => {
+                let mut table = Box::new(OriginTable::clone(&self.applier.run.source.tables[place].origin));
+                table.topic.truncation = Some(stamp.version);
+                return Ok(Turn::Ends(FollowerEnding::NeedsCopy { place, table }));
+            }
+            // MySQL's times are whole seconds, so they may not tell the two logs apart.
+            RecordVerdict::Reset { .. } if topic.resets_at_micros.contains(&at_micros) => {
+                self.topics[place].taken.forget(stamp.version.log)
+            }
+            RecordVerdict::Reset { has_lost_nothing } => {
+                self.commit().boxed().await?;
+                let reader = &self.readers[index];
+                let doubt = (!has_lost_nothing).then(|| {
+                    format!(
+                        "{}, offset {}: the database's log has gone back, as after a restore or a move to another server. If that \
+                         has lost no change, run ALTER SOURCE with RESUME. Otherwise {}",
+                        reader.place_text(),
+                        reader.tried - 1,
+                        reader.remedy()
+                    )
+                });
+                return Ok(Turn::Ends(FollowerEnding::Reset { place, at_micros, doubt }));
+            }
+        }
+        Ok(Turn::Done)
+    }
+
+    async fn recall(&mut self, place: usize) -> Result<()> {
+        let FollowedTopic { records, taken, readers, .. } = &mut self.topics[place];
+        let ranges = samples::tails(&self.readers[readers.clone()], taken.records_to_recall());
+        let mut tails = Vec::from_iter(ranges.iter().map(|range| PartitionTail {
+            partition: range.partition,
+            is_whole: false,
+            stamps: Vec::new(),
+        }));
+        let keep_stamp = |at: usize, record: &KafkaRecord| {
+            tails[at].is_whole |= record.offset == 0;
+            tails[at].stamps.push(records.stamp(record));
+            ControlFlow::Continue(())
+        };
+        samples::visit(&mut self.cluster, &self.applier.run.source.tables[place].origin, ranges, keep_stamp).await?;
+        taken.recall(tails);
+        Ok(())
+    }
+
+    fn read_first(&mut self, index: usize) -> Result<TopicChange> {
+        self.suspect_first(index);
+        let reader = &self.readers[index];
+        let (record, stamp) = reader.first().expect("it has just been seen");
+        match self.topics[reader.place].records.read(record, &stamp.version)? {
+            TopicChange::Upsert(row)
+                if record.offset < reader.taken.thinned_until && row.contains(&SentValue::Unchanged) =>
+            {
+                Err(cannot_follow(format!(
+                    "it lacks a large value, which a record that compaction has removed may have changed. Give the table \
+                     REPLICA IDENTITY FULL, {}",
+                    reader.remedy()
+                )))
+            }
+            change => Ok(change),
+        }
+    }
+
+    /// Moves past a record that has been written.
+    fn pass(&mut self, index: usize) {
+        let reader = &mut self.readers[index];
+        self.topics[reader.place].taken.note(reader.number, &reader.stamp.expect("it has been read"));
+        reader.advance();
+    }
+
+    async fn take(&mut self, index: usize) -> Result<Turn> {
+        let place = self.readers[index].place;
+        match self.read_first(index)? {
+            TopicChange::Upsert(row) => self.write(place, SentChange::new(None, Some(row))).await?,
+            TopicChange::Delete(key) => {
+                self.check_delete(index, None).await?;
+                self.write(place, SentChange::new(Some(key), None)).await?;
+            }
+            TopicChange::Truncate
+                if self.readers[index].stamp.is_some_and(|it| self.topics[place].taken.starts_from(&it.version)) => {}
+            TopicChange::Truncate => {
+                self.truncate(place).boxed().await?;
+            }
+            TopicChange::Outgrown(found) => return self.grow(index, *found).boxed().await,
+            TopicChange::Nothing => {}
+        }
+        self.pass(index);
+        Ok(Turn::Done)
+    }
+
+    async fn truncate(&mut self, place: usize) -> Result<()> {
+        self.commit().await?;
+        self.applier.truncate(place).await?;
+        self.applier.is_full = true;
+        Ok(())
+    }
+
+    async fn grow(&mut self, index: usize, found: FoundTable) -> Result<Turn> {
+        let place = self.readers[index].place;
+        self.commit().await?;
+        if retyping::needs_copy(self.applier.run, &mut self.cluster, &self.readers[index], &found.table).await? {
+            return Ok(Turn::Ends(FollowerEnding::NeedsCopy { place, table: found.table.into() }));
+        }
+        self.applier.describe(vec![(place, found)]).boxed().await?;
+        self.commit().await?;
+        self.applier.settle().await?;
+        let source = &self.applier.run.source;
+        let origin = &source.tables[place].origin;
+        self.topics[place].records = TopicReader::new(origin, &source.options);
+        let needs_fill = origin.topic.columns.iter().any(|column| column.needs_fill);
+        Ok(if needs_fill { Turn::Ends(FollowerEnding::Outdated) } else { Turn::Done })
+    }
+
+    async fn write(&mut self, place: usize, change: SentChange) -> Result<()> {
+        let size = |value: &SentValue| 8 + if let SentValue::Text(text) = value { text.len() } else { 0 };
+        let bytes = change.old.iter().chain(&change.new).flatten().map(size).sum();
+        self.open_changes += 1;
+        self.copied_rows += u64::from(self.applier.run.source.tables[place].state != MirrorState::Following);
+        self.applier.change(place, change, bytes).await
+    }
+}

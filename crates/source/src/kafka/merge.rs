@@ -1,0 +1,64 @@
+//! Merges the partitions of a topic into the database's order.
+//!
+//! A key may have changes in several partitions, so the next record is the earliest of their first ones. A partition with nothing
+//! fetched might have an earlier one still. It holds up every record that arrived after it was last found to have no more.
+
+use std::collections::BTreeSet;
+
+use tokio::time::Instant;
+
+use super::partition::PartitionReader;
+use super::stamp::{RecordKind, RecordStamp, sort_key};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct FirstRecord {
+    /// One more than its log, or zero if it has no envelope.
+    group: u64,
+    order: [u64; 3],
+    unix_millis: u64,
+    reader: usize,
+}
+
+#[derive(Default)]
+pub(super) struct TopicMerge {
+    firsts: BTreeSet<FirstRecord>,
+    /// Of the readers that have nothing, if there are any, the earliest [`PartitionReader::drained_since`].
+    horizon: Option<Option<Instant>>,
+}
+
+impl TopicMerge {
+    /// Call it for each reader, and again when that has moved.
+    pub fn offer(&mut self, index: usize, reader: &PartitionReader) {
+        match reader.first() {
+            _ if reader.is_at_limit() => {}
+            Some((record, RecordStamp { kind, version, .. })) => {
+                let has_envelope = !matches!(kind, RecordKind::Tombstone | RecordKind::Unreadable);
+                self.firsts.insert(FirstRecord {
+                    group: if has_envelope { u64::from(version.log) + 1 } else { 0 },
+                    order: sort_key(version),
+                    unix_millis: record.unix_millis.max(0) as u64,
+                    reader: index,
+                });
+            }
+            None => self.horizon = Some(self.horizon.map_or(reader.drained_since, |it| it.min(reader.drained_since))),
+        }
+    }
+
+    /// The reader has moved out of its turn.
+    pub fn withdraw(&mut self, index: usize) {
+        self.firsts.retain(|first| first.reader != index);
+    }
+
+    /// Takes out the reader whose turn it is. Between records that have no common order, Kafka's times decide.
+    pub fn pop(&mut self, readers: &[PartitionReader], is_held_up: impl Fn(usize) -> bool) -> Option<usize> {
+        let first_from = |group| self.firsts.range(FirstRecord { group, ..FirstRecord::default() }..).next();
+        let earliest = std::iter::successors(first_from(0), |last| first_from(last.group + 1));
+        let next = *earliest.filter(|it| !is_held_up(it.reader)).min_by_key(|it| (it.unix_millis, it.group == 0))?;
+        let (record, _) = readers[next.reader].first()?;
+        if self.horizon.is_some_and(|horizon| horizon < Some(record.arrival.at)) {
+            return None;
+        }
+        self.firsts.remove(&next);
+        Some(next.reader)
+    }
+}

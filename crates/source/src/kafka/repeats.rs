@@ -1,0 +1,431 @@
+//! Decides whether a topic's record is new to its table.
+//!
+//! After a crash, Kafka Connect sends everything again from its last saved position. Each partition had got a prefix of its share, so a
+//! change from before the partition's *mark*, its latest change, is a repeat:
+//!
+//! ```text
+//! partition 0    1  4  6 │ 4  6  7      4 and 6 are repeats
+//! partition 1    2  3    │ 3  5  8      5 was lost in the crash, and is new
+//! ```
+//!
+//! But a key moves to another partition when partitions are added, or its type changes. So the latest changes of recent keys are kept
+//! too, and decide wherever they reach. Marks are committed with the offsets. Recent keys are read back from the topic when needed.
+//!
+//! Nothing is dropped unless its time agrees. An early position with a new time is from a database that has gone back.
+
+use std::cmp::Ordering::{Equal, Greater, Less};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use silt_core::catalog::ChangeVersion;
+use silt_core::{Result, TableId};
+
+use super::stamp::{RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_postgres, precedes};
+use crate::run::cannot_follow;
+
+/// In place of a partition, these have the marks of the topic's `TRUNCATE`s and of its snapshots.
+const TRUNCATES: i32 = -1;
+const SNAPSHOTS: i32 = -2;
+/// These have a mark for each of the database's tables that has rows in the topic, by the hash of its name in place of a log.
+const TABLES: i32 = -3;
+/// This has a mark once one of those has been truncated, until all have been.
+const PARTIAL_TRUNCATES: i32 = -4;
+/// This has a mark once a snapshot of the table has reached its end, or has been incremental.
+const SNAPSHOT_ENDS: i32 = -5;
+const MAX_MARKS: usize = 30_000;
+/// A partition that has got none of so many keys for each partition was not in use.
+const KEYS_FOR_EVERY_PARTITION: usize = 40;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum RecordVerdict {
+    New,
+    /// It is a repeat, or a later change has overtaken it.
+    Outdated,
+    /// That depends on keys that were taken before this run. See [`TakenChanges::recall`].
+    NeedsRecall,
+    /// It is a `TRUNCATE`, and the table already has changes from after it.
+    LateTruncate,
+    /// It is a `TRUNCATE` of one of the tables that share the topic, and nothing tells which rows are that one's.
+    PartialTruncate,
+    /// Debezium has begun its first snapshot again, and will send no delete for the rows that have gone since its last try.
+    SnapshotRestarts,
+    /// The database's positions have begun anew.
+    Reset {
+        has_lost_nothing: bool,
+    },
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    version: ChangeVersion,
+    /// Times are not quite in the order of positions.
+    latest_micros: u64,
+}
+
+impl Mark {
+    fn numbers(&mut self) -> [&mut u64; 6] {
+        let ChangeVersion { position, step, transaction, changed_at_micros, sent_at_micros, .. } = &mut self.version;
+        [position, step, transaction, changed_at_micros, sent_at_micros, &mut self.latest_micros]
+    }
+
+    fn raise(&mut self, version: &ChangeVersion, micros: u64) {
+        if self.version.log != version.log || compare_at_best(version, &self.version) != Less {
+            self.version = *version;
+        }
+        self.latest_micros = self.latest_micros.max(micros);
+    }
+}
+
+/// The latest change of each key that has had one since the `floors`.
+#[derive(Default)]
+struct RecentKeys {
+    capacity: usize,
+    newer: HashMap<u64, ChangeVersion>,
+    older: HashMap<u64, ChangeVersion>,
+    /// By log.
+    floors: BTreeMap<u32, Mark>,
+    has_forgotten: bool,
+}
+
+impl RecentKeys {
+    fn get(&self, key: u64) -> Option<&ChangeVersion> {
+        self.newer.get(&key).or_else(|| self.older.get(&key))
+    }
+
+    fn insert(&mut self, key: u64, version: ChangeVersion) {
+        if self.newer.len() >= self.capacity {
+            for (key, version) in std::mem::replace(&mut self.older, std::mem::take(&mut self.newer)) {
+                if !self.older.contains_key(&key) {
+                    self.raise_floor(&version);
+                    self.has_forgotten = true;
+                }
+            }
+        }
+        self.newer.insert(key, version);
+    }
+
+    fn raise_floor(&mut self, version: &ChangeVersion) {
+        self.floors.entry(version.log).or_default().raise(version, 0);
+    }
+
+    fn reaches(&self, version: &ChangeVersion) -> bool {
+        self.floors.get(&version.log).is_none_or(|floor| precedes(&floor.version, version))
+    }
+}
+
+/// What one table has taken from its topic.
+pub(super) struct TakenChanges {
+    table: TableId,
+    partitions: usize,
+    /// By partition and log.
+    marks: BTreeMap<(i32, u32), Mark>,
+    uncommitted: BTreeSet<(i32, u32)>,
+    /// By log, the time of the latest change.
+    latest_micros: BTreeMap<u32, u64>,
+    recent: RecentKeys,
+    may_recall: bool,
+    has_all_rows: bool,
+    /// Whether it has taken records and has no marks, as after an upgrade.
+    lacks_marks: bool,
+    /// The `TRUNCATE` that this copy starts from, until that has been reached.
+    coming_truncation: Option<ChangeVersion>,
+}
+
+pub(super) struct TopicFacts {
+    pub partitions: usize,
+    pub has_passed_records: bool,
+    pub has_all_rows: bool,
+    pub truncation: Option<ChangeVersion>,
+    pub recent_keys: usize,
+}
+
+impl TakenChanges {
+    /// Removes its marks from the `stored` numbers of the source.
+    pub fn take_from(stored: &mut BTreeMap<String, u64>, table: TableId, facts: TopicFacts) -> Self {
+        let prefix = format!("{} mark ", table.0);
+        let mut marks = BTreeMap::<_, Mark>::new();
+        let read = |name: &str| {
+            let mut words = name.split(' ');
+            let of: (i32, u32) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+            Some((of, words.next()?.parse::<usize>().ok()?))
+        };
+        for (name, number) in stored.extract_if(prefix.clone()..format!("{prefix}~"), |_, _| true) {
+            let Some(((partition, log), field)) = read(&name[prefix.len()..]) else { continue };
+            let mark = marks.entry((partition, log)).or_default();
+            mark.version.log = log;
+            mark.version.is_snapshot = partition == SNAPSHOTS;
+            mark.numbers().into_iter().skip(field).take(1).for_each(|place| *place = number);
+        }
+        let mut recent = RecentKeys { capacity: facts.recent_keys, ..RecentKeys::default() };
+        let mut latest_micros = BTreeMap::<_, u64>::new();
+        for (&(partition, log), mark) in marks.iter().filter(|((partition, _), _)| *partition >= TRUNCATES) {
+            let latest = latest_micros.entry(log).or_default();
+            *latest = mark.latest_micros.max(*latest);
+            if partition != TRUNCATES {
+                recent.raise_floor(&mark.version);
+            }
+        }
+        Self {
+            table,
+            partitions: facts.partitions,
+            uncommitted: BTreeSet::new(),
+            latest_micros,
+            recent,
+            has_all_rows: facts.has_all_rows,
+            may_recall: facts.has_passed_records,
+            lacks_marks: facts.has_passed_records && marks.is_empty(),
+            coming_truncation: facts.truncation.filter(|it| !marks.contains_key(&(TRUNCATES, it.log))),
+            marks,
+        }
+    }
+
+    /// The numbers to store with the next commit.
+    pub fn take_uncommitted(&mut self) -> Vec<(String, u64)> {
+        let mut stored = Vec::new();
+        for (partition, log) in std::mem::take(&mut self.uncommitted) {
+            let mut mark = self.marks.get(&(partition, log)).copied().unwrap_or_default();
+            for (field, number) in mark.numbers().into_iter().enumerate() {
+                stored.push((format!("{} mark {partition} {log} {field}", self.table.0), *number));
+            }
+        }
+        stored
+    }
+
+    fn marks_of(&self, partition: i32) -> impl Iterator<Item = &ChangeVersion> {
+        self.marks.range((partition, 0)..=(partition, u32::MAX)).map(|(_, mark)| &mark.version)
+    }
+
+    pub fn judge(&self, partition: i32, stamp: &RecordStamp) -> Result<RecordVerdict> {
+        let version = &stamp.version;
+        if matches!(stamp.kind, RecordKind::Tombstone | RecordKind::Unreadable) {
+            return Ok(RecordVerdict::New);
+        }
+        if let Some(truncation) = &self.coming_truncation
+            && Self::is_undone_by(stamp, truncation)?
+        {
+            return Ok(RecordVerdict::Outdated);
+        }
+        if self.lacks_marks && version.log != 0 {
+            return Ok(RecordVerdict::NeedsRecall);
+        }
+        if self.marks.len() > MAX_MARKS {
+            return Err(cannot_follow("too many connectors write to its topic: give each its own"));
+        }
+        let is_ordered = version.log != 0 && !version.is_snapshot;
+        let is_later_in_time = self.latest_micros.get(&version.log).is_none_or(|&at| at < version.changed_at_micros);
+        let own = self.marks.get(&(partition, version.log)).map(|mark| &mark.version);
+        if let Some(own) = own.filter(|own| is_ordered && precedes(version, own)) {
+            let has_lost_nothing = goes_on_from(version, own, is_later_in_time);
+            if has_lost_nothing || (is_later_in_time && !stamp.is_understated) {
+                return Ok(RecordVerdict::Reset { has_lost_nothing });
+            }
+        }
+        for truncation in self.marks_of(TRUNCATES) {
+            let is_undone = match compare(version, truncation) {
+                // A database that has gone back is read at an early position.
+                Some(order) if version.is_snapshot => {
+                    order == Less && version.sent_at_micros < truncation.sent_at_micros
+                }
+                Some(order) => {
+                    !is_later_in_time && (order == Less || (order == Equal && stamp.kind == RecordKind::Truncate))
+                }
+                None => self.partitions > 1 && Self::is_undone_by(stamp, truncation)?,
+            };
+            if is_undone {
+                return Ok(RecordVerdict::Outdated);
+            }
+        }
+        Ok(match stamp.key {
+            _ if stamp.kind == RecordKind::Truncate && self.marks_of(TABLES).any(|it| it.log != stamp.table) => {
+                RecordVerdict::PartialTruncate
+            }
+            _ if stamp.kind == RecordKind::Truncate => self.judge_truncate(version),
+            _ if version.is_snapshot && self.restarts_snapshot(stamp) => RecordVerdict::SnapshotRestarts,
+            Some(key) if is_ordered && !is_later_in_time => self.judge_change(key, version, own),
+            _ => RecordVerdict::New,
+        })
+    }
+
+    /// A snapshot that a signal asks for looks the same, and may have only some of the rows. So the earlier one must be unfinished.
+    fn restarts_snapshot(&self, stamp: &RecordStamp) -> bool {
+        stamp.is_of_one_read
+            && !self.marks.contains_key(&(SNAPSHOT_ENDS, 0))
+            && self.has_all_rows
+            && self.marks.range((TRUNCATES, 0)..).next().is_none()
+            && self.marks_of(TABLES).all(|table| table.log == stamp.table)
+            && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))
+    }
+
+    fn is_undone_by(stamp: &RecordStamp, truncation: &ChangeVersion) -> Result<bool> {
+        match compare_at_best(&stamp.version, truncation) {
+            Equal if stamp.kind != RecordKind::Truncate => {
+                Err(cannot_follow("its time does not tell whether it came before a TRUNCATE in another partition"))
+            }
+            order => Ok(order == Less),
+        }
+    }
+
+    /// Whether this is the `TRUNCATE` that the copy starts from, and so has nothing to remove.
+    pub fn starts_from(&self, version: &ChangeVersion) -> bool {
+        self.coming_truncation.is_some_and(|it| compare_at_best(version, &it) == Equal)
+    }
+
+    fn judge_truncate(&self, version: &ChangeVersion) -> RecordVerdict {
+        let is_after = |mark: &Mark| match compare(version, &mark.version) {
+            _ if self.partitions > 1 => compare_at_best(version, &mark.version) != Greater,
+            order => order == Some(Less) && !mark.version.is_snapshot,
+        };
+        let is_late = !self.starts_from(version) && self.marks.range((SNAPSHOTS, 0)..).any(|(_, mark)| is_after(mark));
+        if is_late { RecordVerdict::LateTruncate } else { RecordVerdict::New }
+    }
+
+    fn judge_change(&self, key: u64, version: &ChangeVersion, own: Option<&ChangeVersion>) -> RecordVerdict {
+        let is_outdated = match (self.recent.get(key), own) {
+            // MySQL can change a key twice at one position. Its rows are whole, so the last of them may be written again.
+            (Some(last), _) => {
+                precedes(version, last) || (compare(version, last) == Some(Equal) && is_postgres(version))
+            }
+            _ if self.recent.reaches(version) => false,
+            _ if self.may_recall && !self.recent.has_forgotten => return RecordVerdict::NeedsRecall,
+            (None, Some(own)) => precedes(version, own),
+            // The partition is new, so the change first went to one of the others.
+            (None, None) => {
+                let mut others =
+                    self.marks.iter().filter(|((partition, log), _)| *partition >= 0 && *log == version.log);
+                self.recent.newer.len().max(self.recent.older.len()) >= KEYS_FOR_EVERY_PARTITION * self.partitions
+                    && others.all(|(_, mark)| precedes(version, &mark.version))
+            }
+        };
+        if is_outdated { RecordVerdict::Outdated } else { RecordVerdict::New }
+    }
+
+    /// The record has been written to the table.
+    pub fn note(&mut self, partition: i32, stamp: &RecordStamp) {
+        let version = &stamp.version;
+        if stamp.kind == RecordKind::Upsert {
+            self.note_rows_of(stamp);
+        }
+        if stamp.ends_snapshot || (version.is_snapshot && !stamp.is_of_one_read) {
+            self.set_flag(SNAPSHOT_ENDS);
+        }
+        match stamp.kind {
+            RecordKind::Truncate => {
+                self.remove_marks(|(partition, _)| [TABLES, PARTIAL_TRUNCATES].contains(&partition));
+                self.coming_truncation = None;
+                self.raise_mark(TRUNCATES, version);
+            }
+            // Compaction has taken its delete, so it may be a repeat. If so, all that follows it must be written again too.
+            RecordKind::Tombstone => {
+                self.remove_marks(|(own, log)| own == partition && log != 0);
+                stamp.key.into_iter().for_each(|key| self.recent.insert(key, *version));
+            }
+            _ if version.is_snapshot => self.raise_mark(SNAPSHOTS, version),
+            _ => {
+                self.raise_mark(partition, version);
+                stamp.key.into_iter().filter(|_| version.log != 0).for_each(|key| self.recent.insert(key, *version));
+            }
+        }
+    }
+
+    fn note_rows_of(&mut self, stamp: &RecordStamp) {
+        let mark = self.marks.entry((TABLES, stamp.table)).or_default();
+        mark.version.log = stamp.table;
+        // It is never zero, which would not be stored. A snapshot's time is by another clock.
+        mark.latest_micros =
+            mark.latest_micros.max(if stamp.version.is_snapshot { 0 } else { stamp.version.changed_at_micros }).max(1);
+        self.uncommitted.insert((TABLES, stamp.table));
+    }
+
+    /// A `TRUNCATE` of a partitioned table comes as one for each partition, and the last of them empties the mirror.
+    pub fn note_partial_truncate(&mut self, stamp: &RecordStamp) {
+        let at_micros = stamp.version.changed_at_micros;
+        if self.marks.get(&(TABLES, stamp.table)).is_some_and(|mark| mark.latest_micros < at_micros) {
+            self.remove_marks(|of| of == (TABLES, stamp.table));
+        }
+        self.set_flag(PARTIAL_TRUNCATES);
+    }
+
+    fn set_flag(&mut self, flag: i32) {
+        self.marks.entry((flag, 0)).or_default().latest_micros = 1;
+        self.uncommitted.insert((flag, 0));
+    }
+
+    /// If so, the table may already have what this change does.
+    pub fn has_snapshot_after(&self, version: &ChangeVersion) -> bool {
+        self.marks_of(SNAPSHOTS).any(|snapshot| precedes(version, snapshot))
+    }
+
+    pub fn has_truncated_rows(&self) -> bool {
+        self.marks.contains_key(&(PARTIAL_TRUNCATES, 0))
+    }
+
+    fn remove_marks(&mut self, is_chosen: impl Fn((i32, u32)) -> bool) {
+        self.uncommitted.extend(self.marks.extract_if(.., |&of, _| is_chosen(of)).map(|(of, _)| of));
+    }
+
+    fn raise_mark(&mut self, partition: i32, version: &ChangeVersion) {
+        self.marks.entry((partition, version.log)).or_default().raise(version, version.changed_at_micros);
+        self.uncommitted.insert((partition, version.log));
+        if !version.is_snapshot {
+            let latest = self.latest_micros.entry(version.log).or_default();
+            *latest = version.changed_at_micros.max(*latest);
+        }
+    }
+
+    /// No change so far in this log can be compared with those to come.
+    pub fn forget(&mut self, log: u32) {
+        self.remove_marks(|(_, own)| own == log);
+        self.recent = RecentKeys { capacity: self.recent.capacity, ..RecentKeys::default() };
+        self.marks.range((0, 0)..).for_each(|(_, mark)| self.recent.raise_floor(&mark.version));
+        self.may_recall = false;
+    }
+
+    /// How many of each partition's last records [`Self::recall`] has room for.
+    pub fn records_to_recall(&self) -> i64 {
+        self.recent.capacity.div_ceil(self.partitions).max(4) as i64
+    }
+
+    /// Learns the recent keys anew, from the last records that each partition has passed.
+    pub fn recall(&mut self, tails: Vec<PartitionTail>) {
+        self.recent = RecentKeys { capacity: self.recent.capacity, ..RecentKeys::default() };
+        for PartitionTail { partition, is_whole, stamps } in tails {
+            let mut seen = BTreeMap::<u32, Mark>::new();
+            for (at, RecordStamp { kind, key, version, .. }) in stamps.iter().enumerate() {
+                match (kind, *key) {
+                    (RecordKind::Truncate, _) if self.lacks_marks => self.raise_mark(TRUNCATES, version),
+                    (RecordKind::Tombstone, Some(key)) if at > 0 && stamps[at - 1].key != Some(key) => {
+                        self.recent.insert(key, *version)
+                    }
+                    (RecordKind::Upsert | RecordKind::Delete, Some(key))
+                        if version.log != 0 && !version.is_snapshot =>
+                    {
+                        if !is_whole && !seen.contains_key(&version.log) {
+                            self.recent.raise_floor(version);
+                        }
+                        seen.entry(version.log).or_default().raise(version, 0);
+                        if self.recent.get(key).is_none_or(|last| !precedes(version, last)) {
+                            self.recent.insert(key, *version);
+                        }
+                        if self.lacks_marks {
+                            self.raise_mark(partition, version);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            // The tail may be all repeats, or Kafka may have deleted it.
+            let is_unseen = |mark: &&ChangeVersion| seen.get(&mark.log).is_none_or(|it| precedes(&it.version, mark));
+            for mark in Vec::from_iter(self.marks_of(partition).filter(is_unseen).copied()) {
+                self.recent.raise_floor(&mark);
+            }
+        }
+        self.may_recall = false;
+        self.lacks_marks = false;
+    }
+}
+
+pub(super) struct PartitionTail {
+    pub partition: i32,
+    /// Whether the partition has never had an earlier record.
+    pub is_whole: bool,
+    pub stamps: Vec<RecordStamp>,
+}

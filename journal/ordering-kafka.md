@@ -1,0 +1,38 @@
+# Ordering Kafka's records
+
+[The first design](following-kafka.md) trusted the order in which records arrive. Y-1, Y-6, C-4, I-5 and I-8 all came from that: keys move between
+partitions, and Connect sends changes again. Only the last option below was built.
+
+| option | verdict |
+|---|---|
+| A stored version for every key, deleted ones too | Each blind write becomes a read, and deleted keys stay for ever. It cannot supply a large value from a partition that is behind, so it needs the merge as well. |
+| One high-water mark for the topic | A crash loses another tail in each partition, and those changes would be dropped as repeats. |
+| Working out a key's earlier partition from its hash | It needs the producer's partitioner, and the moment at which that saw the new partitions. |
+| **A merge, a mark for each partition, and the versions of recent keys** | Marks are exact while keys stay put. Recent keys cover a move, and can be read back from the topic, so they need not be stored. |
+
+## What Debezium 3.8 really wrote
+
+| record | `source.sequence` |
+|---|---|
+| A change | The end of the commit before, and its own LSN. It was the same after a restart and after a crash. |
+| The first transaction, and the first snapshot | A null, and an LSN |
+| The rows of a `COPY`, and both halves of a change of key | All the same |
+| An incremental or a blocking snapshot | Two positions, with a time by Connect's clock |
+
+A snapshot's rows raise no mark and are never repeats: the changes that follow a blocking one may be from before it, and have its missing deletes.
+
+**Repeats and restores.** Repeats used to be kept because a restored database, or a second connector, would lose rows if they were dropped. So marks are kept
+for each connector's name, and a record is a repeat only if its commit time is old as well.
+
+**Waiting for quiet partitions.** A record is taken once every other partition has a later one, or has been found empty by a fetch that began after it
+arrived. A producer can still deliver an earlier change later than that. If its key has moved just then, the recent keys drop it, and a large value that only it had is missed.
+
+## Leads
+
+| lead | outcome |
+|---|---|
+| After lost records, the advised remedy reads old records and then the snapshot | True by reading: a snapshot has no deletes, and a filtered one looks like a whole one. Every error now says to delete the topic's records first. |
+| `may_be_repeat` compares positions out of commit order | I-8. |
+| Large values of rarer types | A-250. |
+| A column that is dropped and added again keeps its old values | Not fixed, and not run. With no record between the two, nothing shows it. With one, it looks like a rename and its undoing. The manual asks for a snapshot. |
+| Debezium's crash case stopped on a busy machine | Y-20. |
