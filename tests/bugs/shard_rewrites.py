@@ -1,10 +1,12 @@
 """Shards that no one commit can hold are replaced in pieces, and every read has all of their old rows or all of their new ones."""
 
 import contextlib
+import re
 import threading
+import urllib.request
 
 from harness import Cluster, case, happens, outcome, until
-from kafka import Broker
+from kafka import Broker, Connect
 from source_kafka import change, create
 from source_mysql import URL, Mysql
 from source_shards import Shards
@@ -229,3 +231,77 @@ def a_value_is_the_same_before_and_after_another_shard_widens_its_column():
         until(lambda: outcome(client, "SELECT id FROM t WHERE id LIKE 'z%'"))
         found = rows(client, "(SELECT count(*), max(id) FROM t WHERE db = 'a' GROUP BY r, rs::text, cs::text) v")
         assert found == [[b"2", b"z"]], f"the shard has {rows(client, 't')}"
+
+
+@case
+def shards_change_their_types_one_after_another():
+    with Origin() as origin, Cluster(*SMALL_COMMITS) as cluster:
+        client = cluster.connect()
+        shards = Shards(origin, client, "a", "b")
+        a, b = shards.owners.values()
+        for name, owner in shards.owners.items():
+            owner.execute(FILL)
+            shards.create(name)
+        for owner, kind in (a, "numeric(12, 2)"), (b, "numeric(14, 4)"), (a, "numeric(9, 6)"):
+            owner.execute(f"ALTER TABLE t ALTER n TYPE {kind}; UPDATE t SET n = 1.234567 WHERE id = 1")
+            for name in "ab":
+                shards.expect(name, "count(*), trim_scale(sum(n::numeric))")
+        for name, owner in shards.owners.items():
+            owner.execute("ALTER TABLE t ALTER n TYPE text")
+            until(lambda name=name: state(client, name)[0] == "failed", 120)
+            assert "alter it in Silt" in state(client, name)[1], f"it has no remedy: {state(client, name)}"
+            client.execute(f"ALTER SOURCE {name} DROP TABLE t")
+        client.execute("ALTER TABLE t ALTER n TYPE text")
+        for name in "ab":
+            assert not refusal(client, f"ALTER SOURCE {name} ADD TABLE t"), "the remedy is refused"
+            shards.expect(name, "count(*), min(n), max(n)")
+
+
+@contextlib.contextmanager
+def from_debezium(kind):
+    with Origin() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
+        owner, client = origin.connect(), cluster.connect()
+        for name in "su":
+            owner.execute(f"CREATE SCHEMA {name} CREATE TABLE t (id int PRIMARY KEY, v {kind}); INSERT INTO {name}.t VALUES (1, 0.1)")
+        connect.capture(origin, "db")
+        for name in "su":
+            statement = create(broker.address, f"'db.{name}.t'", name) + " WITH (shard_column = 'db')"
+            until(lambda statement=statement: not refusal(client, statement), 120)
+        until(lambda: outcome(client, "SELECT count(*) FROM t") == [(2,)], 120)
+        yield owner, client
+
+
+@case
+def shards_from_debezium_follow_a_greater_scale():
+    with from_debezium("numeric(9, 2)") as (owner, client):
+        for name in "su":
+            owner.execute(f"ALTER TABLE {name}.t ALTER v TYPE numeric(12, 4); INSERT INTO {name}.t VALUES (2, 1.2345)")
+        wanted = outcome(owner, "SELECT 2 * sum(v) FROM s.t")
+        assert happens(lambda: outcome(client, "SELECT sum(v) FROM t") == wanted, 120), f"it is not followed: {state(client)}"
+
+
+@case
+def a_real_from_debezium_beside_anothers_double_stays_one_value():
+    with from_debezium("real") as (owner, client):
+        for count, step in (3, "ALTER TABLE s.t ALTER v TYPE float8; INSERT INTO s.t VALUES (2, 5)"), (4, "INSERT INTO u.t VALUES (2, 0.1)"):
+            owner.execute(step)
+            until(lambda count=count: outcome(client, "SELECT count(*) FROM t") == [(count,)], 120)
+        found = outcome(client, "SELECT DISTINCT v FROM t WHERE db = 'u'")
+        assert len(found) == 1, f"a shard's one value has become {found}"
+
+
+@case
+def an_interrupted_copy_keeps_what_it_has_read():
+    with Origin() as origin, Cluster("--query-nodes", 1) as cluster:
+        owner, client = origin.owner(), cluster.connect()
+        owner.execute(f"CREATE TABLE t (n int, id int PRIMARY KEY, body text); {FILL}")
+        # Its row stops the copy, after all of t has been read.
+        owner.execute("CREATE TABLE u (id int PRIMARY KEY, list int[]); INSERT INTO u VALUES (1, '{{1}}')")
+        client.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR TABLES (t, u)")
+        until(lambda: state(client)[0] == "failed", 120)
+        owner.execute("DELETE FROM u")
+        client.execute("ALTER SOURCE s RESUME")
+        until(lambda: state(client)[0] == "following", 120)
+        with urllib.request.urlopen(f"http://{cluster.nodes('query')[0]['http']}/metrics", timeout=60) as metrics:
+            read = int(re.search(r"^silt_source_rows_copied_total (\d+)", metrics.read().decode(), re.MULTILINE)[1])
+        assert read < 1.5 * ROWS, f"it has read {read} rows for a table of {ROWS}"

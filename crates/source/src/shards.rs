@@ -59,8 +59,12 @@ fn key_names(schema: &Schema) -> Vec<&str> {
 /// What a shared table needs in order to hold one shard's rows.
 pub(crate) fn additions(mirror: &Table, table: &OriginTable, shard_column: &str) -> Result<Vec<Alteration>> {
     let misfit = |why: String| {
-        let message =
-            format!("table {} does not fit {}, which other shards may feed: {why}", quoted_name(table), mirror.name);
+        let message = format!(
+            "table {} does not fit {}, which other shards may feed: {why}. If all shards are to change so, take the table out of \
+             each by ALTER SOURCE with DROP TABLE, alter it in Silt, and give it back to each with ADD TABLE",
+            quoted_name(table),
+            mirror.name
+        );
         Err(Error::invalid(SqlState::DATATYPE_MISMATCH, message))
     };
     if key_names(&schema_of(table, Some(shard_column))) != key_names(&mirror.schema) {
@@ -74,14 +78,21 @@ pub(crate) fn additions(mirror: &Table, table: &OriginTable, shard_column: &str)
                 return misfit(format!("its column \"{name}\" has the name of the shard_column"));
             }
             None => alterations.push(addition(column, Value::Null)),
-            Some(shared) if ty.widens_to(shared.ty) && ty.is_held_like(shared.ty) => {}
-            Some(shared) if shared.ty.widens_to(ty) && ty.is_held_like(shared.ty) => {
-                alterations.push(Alteration::WidenColumn { name: name.clone(), to: ty });
-            }
-            Some(shared) => return misfit(format!("its column \"{name}\" is {ty}, and must be {}", shared.ty)),
+            Some(shared) => match common_type(shared.ty, ty, column.key_place.is_some()) {
+                Some(to) if to == shared.ty => {}
+                Some(to) => alterations.push(Alteration::WidenColumn { name: name.clone(), to }),
+                None => return misfit(format!("its column \"{name}\" is {ty}, and must be {}", shared.ty)),
+            },
         }
     }
     Ok(alterations)
+}
+
+/// A type that holds every value of both exactly. A stored key cannot be converted, so its type must keep the same bits.
+fn common_type(shared: ColumnType, own: ColumnType, is_key: bool) -> Option<ColumnType> {
+    let holds = |wider: ColumnType, ty: ColumnType| ty.widens_to(wider) && (!is_key || ty.is_held_like(wider));
+    let candidates = [shared, own, ColumnType::AnyNumeric, ColumnType::Double, ColumnType::Text];
+    candidates.into_iter().find(|&wider| holds(wider, shared) && holds(wider, own))
 }
 
 /// Whether a text gives another value when it is read as the `shared` type, than when it is read as its `own` and then widened.
