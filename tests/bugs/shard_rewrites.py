@@ -249,12 +249,27 @@ def shards_change_their_types_one_after_another():
         for name, owner in shards.owners.items():
             owner.execute("ALTER TABLE t ALTER n TYPE text")
             until(lambda name=name: state(client, name)[0] == "failed", 120)
-            assert "alter it in Silt" in state(client, name)[1], f"it has no remedy: {state(client, name)}"
+            assert "drop the column in Silt" in state(client, name)[1], f"it has no remedy: {state(client, name)}"
             client.execute(f"ALTER SOURCE {name} DROP TABLE t")
-        client.execute("ALTER TABLE t ALTER n TYPE text")
+        client.execute("ALTER TABLE t DROP n")
         for name in "ab":
             assert not refusal(client, f"ALTER SOURCE {name} ADD TABLE t"), "the remedy is refused"
             shards.expect(name, "count(*), min(n), max(n)")
+
+
+@case
+def a_shards_copy_goes_on_while_another_widens_a_column():
+    with Origin() as origin, Cluster(*SMALL_COMMITS) as cluster:
+        client = cluster.connect()
+        shards = Shards(origin, client, "a", "b")
+        a, b = shards.owners.values()
+        a.execute(f"ALTER TABLE t ALTER n TYPE real; INSERT INTO t SELECT 0.1, generate_series(4, {30 * ROWS})")
+        b.execute("ALTER TABLE t ALTER n TYPE float8")
+        shards.create("a")
+        until(lambda: outcome(client, "SELECT live_rows > 0 FROM silt.tables") == [(True,)], 120)
+        shards.create("b")
+        assert happens(lambda: state(client, "a")[0] == "following", 240), f"its copy has stalled: {state(client, 'a')}"
+        shards.expect("a", "count(*), count(DISTINCT n), max(n::float8)")
 
 
 @contextlib.contextmanager

@@ -61,7 +61,7 @@ pub(crate) fn additions(mirror: &Table, table: &OriginTable, shard_column: &str)
     let misfit = |why: String| {
         let message = format!(
             "table {} does not fit {}, which other shards may feed: {why}. If all shards are to change so, take the table out of \
-             each by ALTER SOURCE with DROP TABLE, alter it in Silt, and give it back to each with ADD TABLE",
+             each by ALTER SOURCE with DROP TABLE, drop the column in Silt, or for a key the table, and run ADD TABLE in each",
             quoted_name(table),
             mirror.name
         );

@@ -348,7 +348,9 @@ impl WriteSet {
                     "the key or a sequence of {name} was changed meanwhile; nothing was written"
                 )));
             }
-            if !table.schema.has_hidden_key() && !convert::gives_same_values(&write.table, table) {
+            // A shard's values are the same whenever another shard widens their column, and nobody else writes its keys.
+            let may_be_overtaken = !table.schema.has_hidden_key() && catalog.sources.feeding(table.id).is_none();
+            if may_be_overtaken && !convert::gives_same_values(&write.table, table) {
                 let altered = || Error::retry(format!("{name} was altered meanwhile; nothing was written"));
                 let seen = self.schemas_seen.get(&(table.id, write.table.schema.version)).ok_or_else(altered)?;
                 self.stale.entry(table.id).or_insert_with(|| seen.clone());
