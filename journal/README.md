@@ -23,6 +23,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Following PostgreSQL](following-postgresql.md): one commit for the copy, and what the stream does not tell
 - [Copies that mend](copies-that-mend.md): hidden tables, what DDL may have done, and where a password is kept
 - [Proving a mirror](proving-a-mirror.md): a witness for PostgreSQL's history, and a look before every commit
+- [Replacing a shard](replacing-a-shard.md): an alias for its new rows, and who clears up
 - [Following MySQL](following-mysql.md): GTIDs in one number, and DDL that is not parsed
 - [Following Kafka](following-kafka.md): offsets in the log, and what partitions and repeats do to large values
 - [Ordering Kafka's records](ordering-kafka.md): a merge, marks and recent keys
