@@ -1,10 +1,11 @@
 //! The real network: a call is a unary gRPC call to `/silt/{method}`, whose payload gRPC does not interpret. While a peer
 //! is called often, its calls go on a [lasting stream](crate::call_stream) instead.
 //!
-//! All traffic between nodes goes through [`channel_with_windows`] and [`serve`]. So [`require_tls`] secures all of it at once, and a new
-//! kind of call cannot be left out by mistake.
+//! All traffic between nodes goes through [`channel_with_windows`] and [`serve`]. So [`require_tls`] or [`require_same_user`] secures
+//! all of it at once, and a new kind of call cannot be left out by mistake.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,9 +15,10 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use http_body_util::BodyExt;
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use silt_core::{Error, Result};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -30,6 +32,7 @@ use crate::call_stream::{self, CallStream};
 use crate::callers::{Caller, CallerSocket};
 use crate::handshakes::{self, HANDSHAKE_TIMEOUT};
 use crate::rpc::{CallError, Lane, Network, PREAMBLE, Routes};
+use crate::same_user;
 use crate::tls::{Certificates, NODE_NAME};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
@@ -53,6 +56,7 @@ const STREAM_PATH: &str = "/silt.calls";
 const FREQUENT_WITHIN: Duration = Duration::from_millis(250);
 
 static TLS: OnceLock<(ClientTlsConfig, TlsAcceptor)> = OnceLock::new();
+static IS_FOR_ONE_USER: AtomicBool = AtomicBool::new(false);
 
 /// From now on this process calls and answers only over TLS, and only peers with a node's certificate from the same authority.
 pub fn require_tls(certificates: &Certificates) -> Result<()> {
@@ -62,6 +66,19 @@ pub fn require_tls(certificates: &Certificates) -> Result<()> {
     let client = client.domain_name(NODE_NAME).timeout(HANDSHAKE_TIMEOUT);
     let server = handshakes::acceptor(certificates)?;
     TLS.set((client, server)).map_err(|_| Error::internal("the process has certificates already"))
+}
+
+/// From now on this process calls and answers only the processes of [its own user](same_user), on this machine.
+pub fn require_same_user() -> std::io::Result<()> {
+    IS_FOR_ONE_USER.store(true, Ordering::SeqCst);
+    same_user::check_kernel()
+}
+
+async fn connect_to_same_user(uri: http::Uri) -> std::io::Result<TokioIo<TcpStream>> {
+    let address = uri.authority().map_or("", http::uri::Authority::as_str);
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    socket.set_nodelay(true)?;
+    same_user::check_server(&socket).map(|()| TokioIo::new(socket))
 }
 
 /// A lazy connection to `host:port` that reconnects by itself.
@@ -92,16 +109,18 @@ fn channel_with_windows(
         Some((tls, _)) => Endpoint::from_shared(format!("https://{address}")).and_then(|it| it.tls_config(tls.clone())),
         None => Endpoint::from_shared(format!("http://{address}")),
     };
-    Ok(endpoint
+    let endpoint = endpoint
         .map_err(|error| Error::internal(error).context(address))?
-        .tcp_nodelay(true)
-        .connect_timeout(CONNECT_TIMEOUT)
         .http2_keep_alive_interval(ping_interval)
         .keep_alive_timeout(PING_TIMEOUT)
         .initial_stream_window_size(stream_bytes)
         .initial_connection_window_size(connection_bytes)
-        .max_frame_size(FRAME_BYTES)
-        .connect_lazy())
+        .max_frame_size(FRAME_BYTES);
+    Ok(if IS_FOR_ONE_USER.load(Ordering::SeqCst) {
+        endpoint.connect_with_connector_lazy(tower::service_fn(connect_to_same_user))
+    } else {
+        endpoint.tcp_nodelay(true).connect_timeout(CONNECT_TIMEOUT).connect_lazy()
+    })
 }
 
 pub struct GrpcNetwork {
@@ -219,8 +238,10 @@ pub fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Route
                 server.serve_with_incoming(sockets).await
             }
             None => {
+                let admits_all = !IS_FOR_ONE_USER.load(Ordering::SeqCst);
                 let sockets = TcpIncoming::from(listener)
                     .with_nodelay(Some(true))
+                    .try_filter(move |socket| std::future::ready(admits_all || same_user::check_caller(socket).is_ok()))
                     .map_ok(|socket| CallerSocket { caller: Caller::new(socket.peer_addr().ok()), socket });
                 server.serve_with_incoming(sockets).await
             }

@@ -17,6 +17,7 @@ pub mod memory;
 mod priority;
 mod random;
 pub mod rpc;
+mod same_user;
 pub mod sealing;
 pub mod simulated;
 pub mod stall;

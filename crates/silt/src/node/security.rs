@@ -1,4 +1,4 @@
-//! A node's credentials, and the rule that it stays on loopback without them.
+//! A node's credentials, and the rule that without them it stays on loopback, among the processes of its own user.
 
 use std::path::{Path, PathBuf};
 
@@ -14,8 +14,8 @@ pub struct SecurityOptions {
     // Off by default. It gains encryption, and keeps strangers off the RPC port, which is not a gain that was measured.
     // It costs about 6% more CPU on query nodes, 20% more on log nodes and 3 ms for an acknowledgment
     // (journal/security.md). No reason for the default is recorded, but it needs certificates to be made first, and
-    // without it a node keeps to loopback. Turn it on for a cluster of several machines, or on a machine whose other
-    // users are not trusted (docs/security.md).
+    // without it a node keeps to loopback and to its own user. Turn it on for a cluster of several machines or users
+    // (docs/security.md).
     /// A folder made by `silt certs`. Nodes then accept only each other, over TLS, and offer TLS to clients
     #[arg(long, env = "SILT_CERTS", value_name = "FOLDER")]
     certs: Option<PathBuf>,
@@ -55,6 +55,10 @@ impl SecurityOptions {
                      Give --certs (see `silt certs --help`), or --insecure if you trust the whole network"
                 );
             }
+            grpc::require_same_user().context(
+                "this system does not say which user a connection is from, so any user could read and change everything. \
+                 Give --certs (see `silt certs --help`), or --insecure if you trust them all",
+            )?;
         }
         let first_password = match &self.admin_password_file {
             None => None,
