@@ -54,6 +54,8 @@ pub struct StoreCheck {
     /// The place of the line's head, when the store first answered.
     first_head: SetOnce<LinePlace>,
     has_passed: SetOnce<()>,
+    /// Set once the store has shown all that a log node needs of it.
+    has_features: SetOnce<()>,
     /// Set if this node has been told to wait for its turn.
     is_vouched_for: SetOnce<()>,
     turns: CheckTurns,
@@ -61,14 +63,27 @@ pub struct StoreCheck {
 
 impl StoreCheck {
     pub fn new(host: &Host, me: &Member, store: Store) -> Self {
-        let (permit, log, first_head, has_passed, is_vouched_for, turns) = Default::default();
+        let (permit, log, first_head, has_passed, has_features, is_vouched_for, turns) = Default::default();
         let (host, name, role) = (host.clone(), me.name.clone(), me.role);
         let memory = FenceMemory {
             objectors: <_>::default(),
             listings: Listings::new(store.clone()),
             line_turns: <_>::default(),
         };
-        Self { host, name, role, memory, store, permit, log, first_head, has_passed, is_vouched_for, turns }
+        Self {
+            host,
+            name,
+            role,
+            memory,
+            store,
+            permit,
+            log,
+            first_head,
+            has_passed,
+            has_features,
+            is_vouched_for,
+            turns,
+        }
     }
 
     /// The store that all of the node's work must use.
@@ -105,6 +120,12 @@ impl StoreCheck {
         }
     }
 
+    /// Returns once a log node has passed every check of its start.
+    pub async fn passed(&self) {
+        self.has_passed.wait().await;
+        self.has_features.wait().await;
+    }
+
     /// Returns why the node must stop.
     pub async fn run(&self) -> Mismatch {
         let Err(mismatch) = futures::future::try_join(self.check_access(), self.check_owner()).await;
@@ -124,9 +145,12 @@ impl StoreCheck {
         loop {
             match silt_log::check_store_features(&self.store).await {
                 Err(error) if error.is_retry() || error.kind == ErrorKind::Corrupt => sleep(ASKING_PAUSE).await,
-                outcome => return outcome.map_err(|error| Mismatch::Unusable(error.message)),
+                Err(error) => return Err(Mismatch::Unusable(error.message)),
+                Ok(()) => break,
             }
         }
+        self.has_features.set(()).ok();
+        Ok(())
     }
 
     async fn find_line(&self, catalog: &Catalog) -> FenceResult<Line> {

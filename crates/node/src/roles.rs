@@ -102,6 +102,8 @@ impl Node {
         self.store_check.serve(routes);
         // The scheduler is a client of the log like any other, so it can connect only once the log is being served.
         let (me, its_node) = (self.clone(), node.clone());
+        let store_check = self.store_check.clone();
+        node.replace_only_after(async move { store_check.passed().await }.boxed());
         let scheduling = async move {
             let context = me.fold_context(me.connect().await);
             tokio::select! {

@@ -34,7 +34,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::RwLock;
 use silt_core::catalog::{Member, MemberState};
 use silt_core::change::KeyHashes;
@@ -80,6 +80,8 @@ struct LogNodeState {
     me: Member,
     join: Vec<String>,
     store: Store,
+    /// Ends once the store is known to be the cluster's, if anything checks that.
+    store_checked: OnceLock<Shared<BoxFuture<'static, ()>>>,
     contacts: Contacts,
     pledges: Pledges,
     /// These three are set in turn as it starts.
@@ -139,6 +141,7 @@ impl LogNode {
             me,
             join,
             store,
+            store_checked: OnceLock::new(),
             contacts: Contacts::default(),
             pledges: Pledges::default(),
             identity_file,
@@ -161,6 +164,11 @@ impl LogNode {
         witnesses::serve(&node, routes);
         let running = StopOnDrop(node.clone());
         (Self(node), async move { running.0.run().await }.boxed())
+    }
+
+    /// Has the node wait for this before it replaces another. Call it before the node runs.
+    pub fn replace_only_after(&self, store_checked: BoxFuture<'static, ()>) {
+        self.0.store_checked.get_or_init(|| store_checked.shared());
     }
 
     /// `Starting` until it has caught up, then `Up`.
@@ -234,6 +242,7 @@ impl LogNodeState {
             Error::internal(format!("{} must take the name of the node that it replaces: one of {voters:?}", me.name))
         })?;
 
+        self.wait_to_replace(&cluster.voters[voter_id].claim.address).await;
         let image = StateImage::load(host, &cluster).await?;
         // Entries do not name their cluster. Only the snapshot does, or the mark of a disk that founded it.
         let is_first = image.is_none() && identity_file.identity().is_founder();

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result};
 use silt_host::rpc::{Lane, Request};
 use silt_store::Store;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::{Cluster, ClusterIdentity, replaced_by};
 use super::pledges::PledgeOffer;
@@ -43,6 +43,10 @@ const ASK_PAUSE: Duration = Duration::from_millis(50);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// A node that has recovered still asks its peers now and then, to learn of nodes that have moved.
 const GOSSIP_PAUSE: Duration = Duration::from_secs(1);
+/// How long a replacement waits for the check of its store. The check needs the store and a leader, and either may be away.
+const CHECK_WAIT: Duration = Duration::from_secs(2);
+/// There is no hurry while the node that it replaces still answers.
+const CHECK_WAIT_BESIDE_OLD_NODE: Duration = Duration::from_secs(30);
 
 requests! {
     RecoveryQuestion: "log.recover" on Quick -> RecoveryAnswer;
@@ -182,6 +186,20 @@ impl LogNodeState {
             if identity_file.cluster().is_none() {
                 sleep(self.host.random.jitter(ASK_PAUSE)).await;
             }
+        }
+    }
+
+    /// A claim puts the node at `old_address` out for good. So a newcomer that would be refused for its store should make none.
+    pub(super) async fn wait_to_replace(&self, old_address: &str) {
+        let identity = self.identity_file().identity();
+        let is_newcomer = identity.held.is_none() && !identity.is_founder() && old_address != self.me.rpc;
+        let Some(store_checked) = self.store_checked.get().filter(|_| is_newcomer) else { return };
+        let (began, question) = (Instant::now(), RecoveryQuestion { nonce: 0, cluster: None, asker: None });
+        while timeout(CHECK_WAIT, store_checked.clone()).await.is_err()
+            && began.elapsed() < CHECK_WAIT_BESIDE_OLD_NODE
+            && self.host.rpc.call(old_address, &question, ASK_TIMEOUT).await.is_ok()
+        {
+            tracing::warn!("this node checks its store before it takes the place of the one at {old_address}");
         }
     }
 
