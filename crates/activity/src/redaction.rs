@@ -12,6 +12,9 @@ const SECRET_MARKS: [&str; 7] = ["passw", "identified by", "credential", "secret
 pub(crate) fn before_secret(sql: &str) -> Option<&str> {
     let lower = sql.to_ascii_lowercase();
     let string_after = |at: usize| Some(at + lower[at..].find(['\'', '$'])?);
+    // Inside a string, the next quote is the one that ends it.
+    let is_in_string = |at: usize| ["'", "$$"].iter().any(|quote| lower[..at].matches(quote).count() % 2 == 1);
+    let string_around_or_after = |at: usize| if is_in_string(at) { Some(at) } else { string_after(at) };
     let words = lower.split(|next: char| !next.is_ascii_alphanumeric() && next != '_').filter(|word| !word.is_empty());
     let names_a_login = |word| matches!(word, "role" | "user" | "group" | "source");
     let defines_a_login = words.clone().zip(words.skip(1)).enumerate().any(|(place, (verb, noun))| {
@@ -24,9 +27,16 @@ pub(crate) fn before_secret(sql: &str) -> Option<&str> {
         lower.match_indices("://").map(|(at, mark)| at + mark.len()).find(has_user_info),
         // It may be inside a connection string.
         ["password=", "secret=", "access_key="].iter().filter_map(|mark| Some(lower.find(mark)? + mark.len())).min(),
-        SECRET_MARKS.iter().filter_map(|word| string_after(lower.find(word)?)).min(),
+        lower.match_indices("connection").find_map(|(at, word)| start_of_string(&lower, at + word.len())),
+        SECRET_MARKS.iter().filter_map(|word| string_around_or_after(lower.find(word)?)).min(),
     ];
     ends.into_iter().flatten().min().map(|end| &sql[..end])
+}
+
+/// Where the string begins that comes right after this place, if one does.
+fn start_of_string(lower: &str, at: usize) -> Option<usize> {
+    let rest = lower[at..].trim_start();
+    ["'", "e'", "$$"].iter().any(|quote| rest.starts_with(quote)).then_some(lower.len() - rest.len())
 }
 
 /// It ends in `…` if there was more.
@@ -55,6 +65,11 @@ mod tests {
             "COPY t FROM 's3://b/x?aws_secret_access_key=hunter2'",
             "CREATE SECRET (TYPE s3, SECRET 'hunter2')",
             "SELECT dblink('host=h password=hunter2')",
+            "SELECT dblink('host=h password = hunter2')",
+            "SELECT dblink($a$host=h PWD\t=hunter2$a$)",
+            "SELECT connect('{\"password\": \"hunter2\"}')",
+            "COPY t FROM 's3://b/x' WITH (auth 'secret_key = hunter2')",
+            "CREATE SUBSCRIPTION s CONNECTION 'host=h pasword = hunter2' PUBLICATION p",
             "INSERT INTO users (name, password) VALUES ('a', 'hunter2')",
         ] {
             let shown = shown_text(sql, false);

@@ -52,6 +52,14 @@ impl Error {
         Self { kind, message: message.to_string(), advice: None }
     }
 
+    /// What a log file may say of an error that came from users' rows. Its text may quote one, and nothing erases that from a file.
+    pub fn without_values(&self) -> String {
+        match self.kind {
+            ErrorKind::Invalid(state) => format!("SQLSTATE {}", state.as_str()),
+            _ => self.message.clone(),
+        }
+    }
+
     pub fn over_budget(message: impl ToString) -> Self {
         Self::new(ErrorKind::OverBudget, message)
     }

@@ -16,6 +16,7 @@ pub mod key;
 pub mod names;
 pub mod numeric;
 pub mod object;
+pub mod past;
 pub mod row;
 pub mod schema;
 pub mod sequence;

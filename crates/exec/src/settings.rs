@@ -219,6 +219,25 @@ impl QuerySettings {
         if self.role == role { Arc::clone(self) } else { Arc::new(Self { role, login: None, ..Self::clone(self) }) }
     }
 
+    /// The same settings, with the session's roles as `access` has them. They may have been renamed or demoted since they were taken.
+    pub fn with_roles_in(self: &Arc<Self>, access: &Access) -> Arc<Self> {
+        let mut settings = Arc::clone(self);
+        let Some((login, role)) = self.login.and_then(|it| access.name_of(it.role)).zip(access.roles.get(&self.role))
+        else {
+            return settings;
+        };
+        let chosen = self.variable("role").filter(|&shown| shown != "none").map(|_| ("role", &*role.name));
+        let is_superuser = if role.is_superuser { "on" } else { "off" };
+        for (name, value) in
+            [("session_authorization", login), ("is_superuser", is_superuser)].into_iter().chain(chosen)
+        {
+            if self.variable(name) != Some(value) {
+                Arc::make_mut(&mut Arc::make_mut(&mut settings).variables).insert(name.to_owned(), value.to_owned());
+            }
+        }
+        settings
+    }
+
     /// A setting as `SHOW` shows it. The name must be in lower case.
     pub fn variable(&self, name: &str) -> Option<&str> {
         let own = self.transaction_variables.iter().find(|(own, _)| *own == name).map(|(_, value)| value);

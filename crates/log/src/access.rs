@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{
     Access, AccessEdit, Acl, FutureObjects, Object, Privileges, RoleId, Secret, SqlRole, Verifier, denied,
 };
-use silt_core::catalog::{Catalog, refuse_system_schema};
+use silt_core::catalog::{Catalog, Edit, LineageEdit, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::no_such_schema;
 use silt_core::{Error, ForeignKeys, RelationName, Result};
@@ -67,6 +67,13 @@ pub enum AccessDdl {
         grantee: String,
         is_granted: bool,
     },
+    /// Ends a statement that takes rights away. It may have been meant for dropped tables too.
+    NoteRevocation,
+    /// Gives a role's dropped and truncated tables to another. It is a revocation, even if the catalog no longer lists any.
+    ReassignDeparted {
+        from: String,
+        to: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,7 +92,15 @@ pub enum RoleOption {
 
 impl AccessDdl {
     /// Checks that `actor` may run the statement, and returns the edits that it comes to.
-    pub(crate) fn edits(&self, catalog: &Catalog, actor: RoleId) -> Result<Vec<AccessEdit>> {
+    pub(crate) fn edits(&self, catalog: &Catalog, actor: RoleId) -> Result<Vec<Edit>> {
+        let mut edits = Vec::from_iter(self.access_edits(catalog, actor)?.into_iter().map(Edit::Access));
+        if let Self::ReassignDeparted { from, to } = self {
+            edits.extend(reassign_departed(catalog, actor, from, to)?.map(Edit::Lineage));
+        }
+        Ok(edits)
+    }
+
+    fn access_edits(&self, catalog: &Catalog, actor: RoleId) -> Result<Vec<AccessEdit>> {
         let access = &*catalog.access;
         match self {
             Self::CreateRole { name, options } => {
@@ -143,10 +158,22 @@ impl AccessDdl {
                 access.check_database(actor, Privileges::CREATE)?;
                 Ok(vec![AccessEdit::PutAcl(object, Arc::new(Acl { owner, ..acl }))])
             }
+            Self::NoteRevocation | Self::ReassignDeparted { .. } => Ok(vec![AccessEdit::NoteRevocation]),
             Self::OfferDecoyKey(_) if access.decoy_key.is_some() => Ok(Vec::new()),
             Self::OfferDecoyKey(key) => Ok(vec![AccessEdit::SetDecoyKey(key.clone())]),
         }
     }
+}
+
+fn reassign_departed(catalog: &Catalog, actor: RoleId, old: &str, new: &str) -> Result<Option<LineageEdit>> {
+    let from = catalog.access.id_of(old)?;
+    if !catalog.history.departed.values().any(|departed| departed.owner == from) {
+        return Ok(None);
+    }
+    if !catalog.access.has_rights_of(actor, from) {
+        return Err(denied(format!("must be owner of the dropped tables of role \"{old}\"")));
+    }
+    Ok(Some(LineageEdit::Reassign { from, to: new_owner(&catalog.access, actor, new)? }))
 }
 
 /// The privileges that a statement names, which are `all` unless it lists them.

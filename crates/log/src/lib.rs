@@ -33,7 +33,7 @@ pub use self::access::{AccessDdl, PUBLIC, RoleOption};
 pub use self::bounds::check_backfill;
 pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableLock, TaskWorkers};
 pub use self::commit_delay::CommitDelay;
-pub use self::ddl::{Adoption, Alteration, Ddl, NamingDdl, Premise, SequenceDdl, open_load};
+pub use self::ddl::{Adoption, AdoptionKind, Alteration, Ddl, NamingDdl, Premise, SequenceDdl, open_load};
 pub use self::maintenance::{
     Accepted, FoldEverything, HistoryCommand, JobPlan, LoadCommand, Maintenance, RenewLease, TaskCommand, VacuumTable,
     WarmOutput,

@@ -113,6 +113,8 @@ pub enum Maintenance {
     /// Makes, renews or drops one of Silt's own rollups. It does nothing if another node was first.
     AutoRollup(AutoRollupEdit),
     Pool(PoolName, PoolEdit),
+    /// `VACUUM FULL` is about to begin on this table.
+    NoteErasure(TableId),
 }
 
 /// A change to what is [kept of the past](silt_core::catalog::KeptHistory).
@@ -224,7 +226,7 @@ impl Maintenance {
             self,
             Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }
         ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_) | SetObjectors(_) | NoteMarked(_))
-            || matches!(self, AutoRollup(_) | Task(TaskCommand::Assign(_) | TaskCommand::Claim { .. }))
+            || matches!(self, AutoRollup(_) | NoteErasure(_) | Task(TaskCommand::Assign(_) | TaskCommand::Claim { .. }))
             || matches!(self, History(HistoryCommand::Review { .. } | HistoryCommand::Renew { .. }))
     }
 }

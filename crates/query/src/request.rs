@@ -76,8 +76,8 @@ pub struct QueryScope {
     pub present: Option<Arc<Catalog>>,
     /// The one table that the query may read without `SELECT`, because its caller shows the client nothing of the rows.
     pub unchecked_read: Option<RelationName>,
-    /// Only for a kept checkpoint: what the role may not read of it, whatever the privileges say. That settles its dropped tables.
-    pub refusals: Option<Arc<BTreeMap<RelationName, silt_core::Error>>>,
+    /// Only for a kept checkpoint. It says what names mean there, and who may read what.
+    pub past: Option<Arc<silt_core::past::Past>>,
 }
 
 impl QueryScope {
@@ -90,7 +90,7 @@ impl QueryScope {
             is_fresh: false,
             present: None,
             unchecked_read: None,
-            refusals: None,
+            past: None,
         }
     }
 

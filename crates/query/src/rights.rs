@@ -1,11 +1,12 @@
 //! The check that a role may read what its query reads. Every query passes it, whichever protocol or write it came from,
 //! and whether or not its plan was cached.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use silt_core::access::{Acl, Privileges, RoleId, denied};
 use silt_core::catalog::{Catalog, Relation};
+use silt_core::past::Past;
 use silt_core::{Error, RelationName, Result};
 use silt_log::LogClient;
 
@@ -27,7 +28,7 @@ pub(crate) struct Rights {
     unchecked_read: Option<RelationName>,
     /// The catalog of the snapshot whose rows a transaction's query reads.
     stored: Option<Arc<Catalog>>,
-    refusals: Option<Arc<BTreeMap<RelationName, Error>>>,
+    past: Option<Arc<Past>>,
 }
 
 impl Rights {
@@ -43,8 +44,8 @@ impl Rights {
         }
         let unchecked_read = query.scope.as_ref().and_then(|scope| scope.unchecked_read.clone());
         let stored = query.scope.as_ref().map(|scope| scope.snapshot.catalog().clone());
-        let refusals = query.scope.as_ref().and_then(|scope| scope.refusals.clone());
-        Ok(Self { role, present, unchecked_read, stored, refusals })
+        let past = query.scope.as_ref().and_then(|scope| scope.past.clone());
+        Ok(Self { role, present, unchecked_read, stored, past })
     }
 
     /// Whether the role could itself read whatever its query reads through views. If not, `EXPLAIN` must show no values.
@@ -65,11 +66,11 @@ impl Rights {
 
     /// The same for a query that is not to run yet, so that a source's table need not have its rows.
     pub fn check_privileges(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> Result<()> {
+        if let Some(past) = &self.past {
+            return reads.iter().try_for_each(|read| past.check_read(&read.name, read.through.as_ref()));
+        }
         for read in reads {
             self.check_read(read, catalog)?;
-            if let Some(refusal) = self.refusals.as_ref().and_then(|refusals| refusals.get(&read.name)) {
-                return Err(refusal.clone());
-            }
             if let Some(present) = self.present.as_ref().filter(|present| !present.access.is_superuser(self.role)) {
                 self.check_still_allowed(read, catalog, present)?;
             }
@@ -82,7 +83,6 @@ impl Rights {
         let followed = read.through.as_ref().map(follow).transpose();
         match followed.and_then(|through| Ok(RelationRead { name: follow(&read.name)?, through })) {
             Ok(read) => self.check_read(&read, present),
-            Err(gone) if self.refusals.is_some() && older.table_named(gone).is_some() => Ok(()),
             Err(_) if present.access.last_revocation == older.access.last_revocation => Ok(()),
             Err(_) if present.access.has_rights_of(self.role, RoleId::READ_ALL_DATA) => Ok(()),
             Err(_) => self.check_dropped(read, older, present),

@@ -100,7 +100,7 @@ async fn commit(
     let described = tables.into_iter().map(|table| (table.place, Arc::new(table.found.table)));
     run.add_event(&mut transaction, SourceEvent::Described(described.collect())).await?;
     let rows = run.progress(|progress| std::mem::take(&mut progress.rows_copied));
-    run.add_event(&mut transaction, SourceEvent::Copied { slot, rows }).await?;
+    run.add_event(&mut transaction, SourceEvent::Copied { slot, rows, keeps_identity: true }).await?;
     run.commit_ddl(transaction, position).await
 }
 

@@ -25,6 +25,7 @@ use silt_txn::resources::ObjectAccess;
 
 pub use self::ddl::access::verifier_of;
 pub use self::ddl::past_table::checkpoint_as_of;
+pub use self::ddl::past_view::refit_view;
 pub use self::scope::{scope, scope_of_resend, shows_lasting_changes};
 pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter};
 pub use self::typed_ddl::apply_ddl;

@@ -146,10 +146,7 @@ async fn copy_any(client: &mut Client, loader: &TableLoader) -> Result<()> {
                 (name.as_str().into(), "clones")
             }
         };
-        draft
-            .transaction
-            .ops
-            .push(Ddl::Adopt(Adoption { name, load: files.load, acl: None, annotations: None }).into());
+        draft.transaction.ops.push(Ddl::Adopt(Adoption::new(name, files.load)).into());
         if let Outcome::Committed(lsn) = client.commit(WRITERS, draft).await? {
             client.workload.oracle.lock().note(if at == checkpoint.lsn { what } else { "departed tables back" }, lsn);
         }

@@ -126,6 +126,8 @@ pub enum AccessEdit {
     SetDecoyKey(Secret),
     /// The list's owner is the role whose objects these will be.
     PutDefaults(FutureObjects, Arc<Acl>),
+    /// Counts as a revocation. A statement may mean to take a right on a dropped table, which no other edit can reach.
+    NoteRevocation,
 }
 
 impl Default for Access {
@@ -177,6 +179,7 @@ impl Access {
             }
             AccessEdit::PutAcl(Object::PublicSchema | Object::Namespace(_), acl) => self.public_schema = acl.clone(),
             AccessEdit::PutAcl(Object::Database, acl) => self.database = acl.clone(),
+            AccessEdit::NoteRevocation => {}
             AccessEdit::SetDecoyKey(key) => self.decoy_key = Some(key.clone()),
             AccessEdit::PutDefaults(objects, acl) if acl.grants.is_empty() => {
                 self.defaults.remove(&(acl.owner, objects.clone()));
@@ -187,6 +190,12 @@ impl Access {
         }
     }
 
+    /// Whether a right was taken from anyone by the entry at `lsn`, by a later one, or by the transaction whose own catalog this is.
+    pub fn has_revoked_since(&self, lsn: Lsn) -> bool {
+        // A transaction's edits have no LSN until it commits.
+        self.last_revocation.is_some_and(|at| at >= lsn || at == Lsn::ZERO)
+    }
+
     fn is_revocation(&self, edit: &AccessEdit) -> bool {
         match edit {
             AccessEdit::PutRole(id, new) => self.roles.get(id).is_some_and(|old| {
@@ -194,7 +203,7 @@ impl Access {
                     || old.inherits && !new.inherits
                     || !old.member_of.is_subset(&new.member_of)
             }),
-            AccessEdit::DropRole(_) => true,
+            AccessEdit::DropRole(_) | AccessEdit::NoteRevocation => true,
             AccessEdit::PutAcl(object, new) => {
                 let old = self.acl(object);
                 // An object that is being created has no list yet, and so seems to be `silt`'s.

@@ -26,14 +26,15 @@ pub struct Verifier {
 /// If SQL text may be setting a password, returns the part of it that is safe to show.
 ///
 /// The text may be malformed, or a role's statement may be buried in another, so this does not parse it. It looks for the
-/// word `PASSWORD` before a string, or anywhere after the word `ROLE` or `USER` in a `CREATE` or `ALTER`, and for the URL of a source.
+/// word `PASSWORD` before a string, or anywhere after the word `ROLE` or `USER` in a `CREATE` or `ALTER`, for the URL of a source, and for
+/// a connection string.
 pub fn before_password(sql: &str) -> Option<&str> {
     let lower = sql.to_ascii_lowercase();
     let url_ends =
         ["postgres://", "postgresql://", "mysql://", "kafka://"].map(|scheme| Some(lower.find(scheme)? + scheme.len()));
     url_ends
         .into_iter()
-        .chain([end_of_keyword(&lower), start_of_bare_login(&lower)])
+        .chain([end_of_keyword(&lower), start_of_bare_login(&lower), end_of_option(&lower)])
         .flatten()
         .min()
         .map(|end| &sql[..end])
@@ -44,6 +45,20 @@ fn start_of_bare_login(lower: &str) -> Option<usize> {
     let (before, _) = lower.rsplit_once('@')?;
     let (words, _) = before.split_once('\'')?;
     ["kafka", "connection"].iter().any(|word| words.trim_end().ends_with(word)).then_some(words.len() + 1)
+}
+
+/// An option such as `password = x` or `"pwd": "x"`, in a string or after one.
+fn end_of_option(lower: &str) -> Option<usize> {
+    let first_string = lower.find(['\'', '"', '$'])?;
+    let end = |(at, word): (usize, &str)| {
+        let after_word = &lower[first_string + at + word.len()..];
+        let value = after_word.trim_start_matches('"').trim_start().strip_prefix(['=', ':'])?;
+        Some(lower.len() - value.len())
+    };
+    ["password", "passwd", "pwd"]
+        .iter()
+        .filter_map(|word| lower[first_string..].match_indices(word).find_map(end))
+        .min()
 }
 
 fn end_of_keyword(lower: &str) -> Option<usize> {

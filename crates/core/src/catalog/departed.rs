@@ -25,6 +25,13 @@ pub struct DepartedTable {
     pub table: TableId,
     /// Its id in the manifest that saves it. Its own would not do, since a table can be truncated again meanwhile.
     pub stand_in: TableId,
+    /// Read it through [`Self::identity`].
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub identity: Option<TableId>,
+    /// Whether `UNDROP` has given its identity to a table. Its rows are then that table's to grant, and no longer the `owner`'s.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub is_undropped: bool,
+    /// It follows `REASSIGN OWNED`, as the owner in its manifest does not.
     pub owner: RoleId,
     pub rows: DepartedRows,
     /// The steady time of the first checkpoint after it, once that has finished.
@@ -51,6 +58,11 @@ pub struct UnsavedTable {
 }
 
 impl DepartedTable {
+    /// The [identity](Table::identity) that the table had.
+    pub fn identity(&self) -> TableId {
+        self.identity.unwrap_or(self.table)
+    }
+
     pub fn saved(&self) -> Option<&Checkpoint> {
         if let DepartedRows::Saved(saved) = &self.rows { Some(saved) } else { None }
     }
@@ -90,8 +102,9 @@ impl Catalog {
         let acl = self.access.relation(&table.name).clone();
         let annotations = self.annotations.get(&table.name).cloned();
         let owner = acl.owner;
+        let identity = table.lineage.identity;
         let rows = DepartedRows::Unsaved(Arc::new(UnsavedTable { table, tablets, acl, annotations }));
-        DepartedTable { at, table: id, stand_in, owner, rows, passed: None }
+        DepartedTable { at, table: id, stand_in, identity, is_undropped: false, owner, rows, passed: None }
     }
 
     /// A catalog that has only the unsaved among these tables, each with its stand-in for an id and for a name.

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Annotations, AutoRollupEdit, Catalog, Checkpoint, ClusterTaskEdit, Departure, File, FoldScope, HeatMap,
-    HistoryEdit, Job, JobOutput, Load, Member, Namespace, Pin, PoolEdit, PoolName, Relation, Retired, Rosters,
-    SourceEdit, Split, Table, Tablet, UnusedSequence, View,
+    HistoryEdit, Job, JobOutput, LineageEdit, Load, Member, Namespace, Pin, PoolEdit, PoolName, Relation, Retired,
+    Rosters, SourceEdit, Split, Table, Tablet, UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -175,6 +175,8 @@ pub enum Edit {
         edit: PoolEdit,
         now: UnixMillis,
     },
+    Lineage(LineageEdit),
+    NoteErasure(TableId),
 }
 
 impl Catalog {
@@ -266,6 +268,8 @@ impl Catalog {
                     Arc::make_mut(&mut self.tables[&id]).name = name;
                 }
             }
+            Edit::NoteErasure(table) => Arc::make_mut(&mut self.tables[table]).has_erasures = true,
+            Edit::Lineage(edit) => self.edit_lineage(edit),
             Edit::Annotate { name, annotations } => {
                 self.annotations.insert(name.clone(), annotations.clone());
             }

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use super::Catalog;
 use crate::{ColumnId, Datum, TableId, UnixMillis, Value};
 
 /// The heat that one scan adds. It is all gone after nine halvings, which take over two days.
@@ -33,6 +34,8 @@ const MAX_TABLES: usize = 1024;
 const MAX_RANGES: usize = 32;
 /// A bound of text is left out if it is longer than this.
 const MAX_BOUND_BYTES: usize = 64;
+/// An integer that has lost these bits to rounding no longer tells of one row.
+const BLURRED_BITS: i64 = 1023;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeatMap {
@@ -107,6 +110,16 @@ impl SortKeyRange {
                 newest.is_none_or(|newest| is_ordered(Datum::Int(newest.saturating_sub_unsigned(*depth)), max))
             }
             Self::Fixed { low, high } => is_ordered(low.as_datum(), max) && is_ordered(min, high.as_datum()),
+        }
+    }
+
+    fn may_quote_a_row(&self) -> bool {
+        match self {
+            Self::Newest { .. } => false,
+            Self::Fixed { low: Value::Int(low), high: Value::Int(high) } => {
+                low & BLURRED_BITS != 0 || high & BLURRED_BITS != BLURRED_BITS
+            }
+            Self::Fixed { .. } => *self != Self::EVERYTHING,
         }
     }
 
@@ -209,6 +222,20 @@ impl Default for HeatMap {
 impl HeatMap {
     pub fn record(&mut self, table: TableId, range: &SortKeyRange, heat: &Heat) {
         self.of_table(table).add(range, heat);
+    }
+
+    /// In the tables that have had rows erased, makes a scan of everything out of each scan whose bound may be a value of such a row.
+    /// The `DELETE` itself is one, and so is a query that makes sure that the row is gone.
+    pub fn forget_erasable_bounds(&mut self, catalog: &Catalog) {
+        for (id, old) in &self.tables.clone() {
+            if catalog.tables.get(id).is_none_or(|table| table.has_erasures) {
+                let mut new = TableHeat { ranges: Vec::new(), lookups: old.lookups };
+                for (range, heat) in &old.ranges {
+                    new.add(if range.may_quote_a_row() { &SortKeyRange::EVERYTHING } else { range }, heat);
+                }
+                self.tables.insert(*id, Arc::new(new));
+            }
+        }
     }
 
     pub fn record_lookups(&mut self, table: TableId, heat: u64) {

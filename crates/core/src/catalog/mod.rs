@@ -14,6 +14,7 @@ mod file;
 mod file_columns;
 mod heat;
 mod history;
+mod lineage;
 mod load;
 mod member;
 mod namespace;
@@ -43,6 +44,7 @@ pub use self::file::{Bitmap, File, KeyIndex};
 pub use self::file_columns::{ColumnStats, FileColumns};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
 pub use self::history::{HistoryEdit, KeptCheckpoint, KeptHistory, LogTime, SnapshotName};
+pub use self::lineage::{Lineage, LineageEdit};
 pub use self::load::{BulkLoad, Load, TableCopy};
 pub use self::member::{Member, MemberState, PoolName, Role};
 pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
@@ -164,12 +166,27 @@ pub struct Table {
     /// Read it through [`Self::family`].
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub family: Option<TableId>,
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub lineage: Arc<Lineage>,
+    /// Whether `VACUUM FULL` has ever begun on it. Its heat then has [no value](HeatMap::forget_erasable_bounds) that a row may have had.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub has_erasures: bool,
 }
 
 impl Table {
     /// A table that has no tablets yet.
     pub fn new(id: TableId, name: RelationName, schema: Arc<Schema>) -> Self {
-        Self { id, name, schema, tablets: OrdMap::new(), rekeyed_at: Lsn::ZERO, reserved: OrdMap::new(), family: None }
+        Self {
+            id,
+            name,
+            schema,
+            tablets: OrdMap::new(),
+            rekeyed_at: Lsn::ZERO,
+            reserved: OrdMap::new(),
+            family: None,
+            lineage: Arc::default(),
+            has_erasures: false,
+        }
     }
 
     /// The first of the tables that it was cloned or brought back from, or else itself. A row that is erased from one table of a

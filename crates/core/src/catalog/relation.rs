@@ -39,6 +39,11 @@ impl View {
         Self { query, depends_on, bound_names, id: Some(0), is_barrier: false, is_materialized: false }
     }
 
+    /// Whether a reader's expressions must meet only the rows that it shows. In PostgreSQL a materialized view has no others.
+    pub fn hides_rows(&self) -> bool {
+        self.is_barrier || self.is_materialized
+    }
+
     /// What each name of a user's table or view in the query means.
     pub fn bindings(&self) -> BTreeMap<WrittenName, RelationName> {
         if !self.bound_names.is_empty() {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{AccessEdit, Acl, Object, RoleId, denied};
-use silt_core::catalog::{Annotations, Catalog, Edit, Load, Role};
+use silt_core::catalog::{Annotations, Catalog, Departure, Edit, Lineage, LineageEdit, Load, Role};
 use silt_core::error::SqlState;
-use silt_core::{Error, JobId, NodeName, RelationName, Result, TableId};
+use silt_core::{Error, JobId, Lsn, NodeName, RelationName, Result, TableId};
 
 /// Replaces all of a table's rows with the files of a [copy](silt_core::catalog::TableCopy).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,9 +16,39 @@ pub struct Adoption {
     /// What a dropped table gets back with its rows.
     pub acl: Option<Acl>,
     pub annotations: Option<Arc<Annotations>>,
+    #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+    pub kind: AdoptionKind,
+    /// When the rights to a table that is gone were judged. They cannot be checked again, so any later revocation fails the commit.
+    #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+    pub judged_at: Option<Lsn>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum AdoptionKind {
+    /// Every adoption of data version 16 is decided as this.
+    #[default]
+    Clone,
+    Restore,
+    /// The table becomes the one that was dropped under its name at this LSN.
+    Undrop {
+        dropped_at: Lsn,
+        lineage: Arc<Lineage>,
+    },
 }
 
 impl Adoption {
+    pub fn new(name: RelationName, load: JobId) -> Self {
+        Self { name, load, acl: None, annotations: None, kind: AdoptionKind::Clone, judged_at: None }
+    }
+
+    /// The catalog is that before the commit, since the statement has seen its own transaction's revocations.
+    pub(crate) fn check_unrevoked(&self, catalog: &Catalog) -> Result<()> {
+        if self.judged_at.is_some() && catalog.access.last_revocation > self.judged_at {
+            return Err(Error::retry("privileges were revoked meanwhile; nothing was written"));
+        }
+        Ok(())
+    }
+
     /// Once nothing keeps them, the shared files may be deleted at any time. The catalog is that before the commit, since the collector
     /// sees none in the middle of one.
     pub(crate) fn check_kept(&self, catalog: &Catalog) -> Result<()> {
@@ -32,7 +62,11 @@ impl Adoption {
     pub(super) fn edits(&self, catalog: &Catalog, role: RoleId) -> Result<Vec<Edit>> {
         let Self { name, acl, annotations, .. } = self.clone();
         let (access, load) = (&catalog.access, open_load(catalog, self.load)?);
-        let mut edits = commit_load(catalog, load, super::table(catalog, &name)?.id)?;
+        let table = super::table(catalog, &name)?;
+        let mut edits = commit_load(catalog, load, table.id)?;
+        if self.kind == AdoptionKind::Restore {
+            edits.insert(0, Edit::Lineage(LineageEdit::KeepFamily(table.id)));
+        }
         edits.extend(annotations.map(|annotations| Edit::Annotate { name: name.clone(), annotations }));
         if let Some(mut acl) = acl {
             if !access.has_rights_of(role, acl.owner) {
@@ -40,7 +74,20 @@ impl Adoption {
             }
             acl.owner = if access.roles.contains_key(&acl.owner) { acl.owner } else { role };
             acl.grants.retain(|grantee, _| *grantee == RoleId::PUBLIC || access.roles.contains_key(grantee));
-            edits.push(Edit::Access(AccessEdit::PutAcl(Object::Relation(name), Arc::new(acl))));
+            let acl = Arc::new(acl);
+            edits.push(match self.kind.clone() {
+                AdoptionKind::Undrop { dropped_at, lineage } => {
+                    let departed = catalog.history.departed.get(&Departure::Dropped(name.clone()));
+                    if departed.is_none_or(|it| it.at != dropped_at || it.is_undropped) {
+                        let message = format!("the dropped table {name} expired or was undropped meanwhile");
+                        return Err(Error::retry(message + "; nothing was written"));
+                    }
+                    Edit::Lineage(LineageEdit::Undrop { table: table.id, lineage, acl })
+                }
+                AdoptionKind::Clone | AdoptionKind::Restore => {
+                    Edit::Access(AccessEdit::PutAcl(Object::Relation(name), acl))
+                }
+            });
         }
         Ok(edits)
     }

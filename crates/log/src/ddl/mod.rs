@@ -21,7 +21,7 @@ use silt_core::names::no_such_relation;
 use silt_core::{Error, Lsn, NodeName, RelationName, Result, Schema, TableId};
 
 pub(crate) use self::adoption::commit_load;
-pub use self::adoption::{Adoption, open_load};
+pub use self::adoption::{Adoption, AdoptionKind, open_load};
 pub use self::alteration::Alteration;
 use self::alteration::{alter_column, bad_definition, check_schema};
 pub use self::dependents::views_over;
@@ -264,7 +264,7 @@ impl Ddl {
                 let replacement = Self::CreateView { name: name.clone(), view: view.clone(), or_replace: true };
                 replacement.authorized_edits(catalog, id, role)
             }
-            Self::Access(ddl) => Ok(ddl.edits(catalog, role)?.into_iter().map(Edit::Access).collect()),
+            Self::Access(ddl) => ddl.edits(catalog, role),
             Self::Naming(ddl) => ddl.edits(catalog, role),
             Self::Sequence(ddl) => ddl.edits(catalog, role),
             Self::Adopt(adoption) => adoption.edits(catalog, role),

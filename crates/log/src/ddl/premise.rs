@@ -250,7 +250,8 @@ impl Ddl {
                         .chain([role(creator)])
                         .collect()
                 }
-                AccessDdl::OfferDecoyKey(_) => Vec::new(),
+                AccessDdl::ReassignDeparted { from, to } => vec![role(from), role(to)],
+                AccessDdl::OfferDecoyKey(_) | AccessDdl::NoteRevocation => Vec::new(),
             },
             Self::Sequence(SequenceDdl::SetOwner { name, owner, .. }) => vec![identity(name), role(owner)],
             Self::Sequence(SequenceDdl::Remove { name, .. }) => vec![identity(name)],

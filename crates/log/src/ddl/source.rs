@@ -9,9 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use silt_core::access::{RoleId, denied};
 use silt_core::catalog::{
-    COPIES_SCHEMA, Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, MirrorState, MirroredTable,
-    OriginTable, RewriteStage, ShardRewrite, SkippedRecords, SourceEdit, SourceKind, SourceOptions, SourceServer,
-    SourceSlot, SourceState,
+    COPIES_SCHEMA, Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, LineageEdit, MirrorState,
+    MirroredTable, OriginTable, RewriteStage, ShardRewrite, SkippedRecords, SourceEdit, SourceKind, SourceOptions,
+    SourceServer, SourceSlot, SourceState,
 };
 use silt_core::error::SqlState;
 use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, TableId, UnixMillis};
@@ -74,6 +74,9 @@ pub enum SourceEvent {
     Copied {
         slot: SourceSlot,
         rows: u64,
+        /// Whether each takes its mirror's [identity](silt_core::catalog::Table::identity) too. Only older entries lack this.
+        #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+        keeps_identity: bool,
     },
     /// Only older log entries have this. A shard was about to commit its first copy of these tables in pieces.
     ShardHidden(Vec<usize>),
@@ -341,12 +344,12 @@ impl SourceDraft<'_> {
                 }
             }
             SourceEvent::CopyBegun(tables) => self.begin_copy(tables)?,
-            SourceEvent::Copied { slot, rows } => {
+            SourceEvent::Copied { slot, rows, keeps_identity } => {
                 self.source.slot = Some(slot.clone());
                 self.source.rows_copied = self.source.rows_copied.saturating_add(*rows);
                 self.source.error = None;
                 self.source.current_at = None;
-                self.finish_copy();
+                self.finish_copy(*keeps_identity);
             }
         }
         Ok(self.put())
@@ -407,7 +410,7 @@ impl SourceDraft<'_> {
         Ok(())
     }
 
-    fn finish_copy(&mut self) {
+    fn finish_copy(&mut self, keeps_identity: bool) {
         self.source.rewrites.retain_mut(|rewrite| {
             if rewrite.shard != self.source.name || rewrite.shows_alias() {
                 return true;
@@ -422,6 +425,7 @@ impl SourceDraft<'_> {
             // A piece of the copy whose commit was in doubt may still be on its way. The next version refuses it.
             if let Some(copy) = table.copy.take() {
                 let old = std::mem::replace(&mut table.mirror, copy);
+                self.edits.extend(keeps_identity.then_some(Edit::Lineage(LineageEdit::Replace { old, new: copy })));
                 self.edits.extend([
                     Edit::ExchangeNames(old, copy),
                     Edit::DropTable { table: old },

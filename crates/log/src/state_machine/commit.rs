@@ -205,6 +205,7 @@ impl StateMachine {
                 Op::Ddl(ddl) => {
                     if let Ddl::Adopt(adoption) = &**ddl {
                         adoption.check_kept(&self.catalog)?;
+                        adoption.check_unrevoked(&self.catalog)?;
                     }
                     let mut edits = ddl.edits(&plan.catalog, plan.catalog.next.table, actor)?;
                     edits.iter_mut().for_each(|edit| resolve_lenders(edit, id_of));

@@ -228,6 +228,7 @@ impl StateMachine {
                 .auto_rollups
                 .allows(&edit, |table| catalog.tables.contains_key(table))
                 .then_some(Edit::AutoRollup(edit)),
+            Maintenance::NoteErasure(table) => catalog.tables.contains_key(&table).then_some(Edit::NoteErasure(table)),
             Maintenance::AddHeat(mut recorded) => {
                 forget_dropped_tables(catalog, &mut recorded);
                 Some(Edit::AddHeat { recorded, now: self.now })
@@ -245,6 +246,8 @@ fn check_rosters(pool: Pool<'_>, rosters: &Rosters) -> Result<()> {
 
 fn forget_dropped_tables(catalog: &Catalog, heat: &mut HeatMap) {
     heat.tables = heat.tables.clone().into_iter().filter(|(id, _)| catalog.tables.contains_key(id)).collect();
+    // Its node may not have heard of an erasure yet.
+    heat.forget_erasable_bounds(catalog);
 }
 
 fn check_output(catalog: &Catalog, job: &Job, output: &JobOutput) -> Result<()> {

@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::error::SqlState;
+use silt_core::past::Past;
 use silt_core::{Error, Result};
-use silt_history::past::PastView;
+use silt_history::past::catalog_to_query;
 use silt_history::snapshots::describe;
 use silt_log::Snapshot;
 use silt_query::QueryScope;
-use silt_statements::checkpoint_as_of;
+use silt_statements::{checkpoint_as_of, refit_view};
 
 use super::Session;
 use super::variables::AS_OF;
@@ -53,11 +54,9 @@ impl Session {
             return Err(Error::invalid(SqlState::INVALID_PARAMETER, message)
                 .with_hint(format!("Set {AS_OF} again, or reset it.")));
         }
-        let PastView { catalog, refusals } = PastView::new(self.variables.query.role, &chosen.catalog, &now);
+        let mut past = Past::new(self.variables.query.role, &chosen.catalog, now);
+        let catalog = catalog_to_query(&mut past, refit_view);
         let snapshot = Snapshot::of_checkpoint(chosen.checkpoint.lsn, Arc::new(catalog));
-        Ok(QueryScope {
-            refusals: Some(Arc::new(refusals)),
-            ..QueryScope::at(self.server.engine.reader().kept(snapshot))
-        })
+        Ok(QueryScope { past: Some(Arc::new(past)), ..QueryScope::at(self.server.engine.reader().kept(snapshot)) })
     }
 }

@@ -482,6 +482,10 @@ impl Session {
             ("silt.previous_sequence", _) => number(self.block.source.previous),
             ("transaction_isolation", _) => self.isolation().name().to_owned(),
             ("transaction_read_only", _) => on_off(self.is_read_only()),
+            ("role" | "session_authorization" | "is_superuser", _) => {
+                let settings = self.variables.query.with_roles_in(&self.server.engine.log().latest().catalog.access);
+                settings.variable(name).unwrap_or_default().to_owned()
+            }
             _ => self.variables.get(name)?.to_owned(),
         })
     }

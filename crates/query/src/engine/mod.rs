@@ -434,7 +434,7 @@ fn cacheable_sql(query: &Query) -> Option<&str> {
     // A transaction that has written sees tables of its own, which a shared plan knows nothing about.
     let has_own_tables =
         |scope: &QueryScope| !scope.substitutes.is_empty() || !Arc::ptr_eq(&scope.catalog, scope.snapshot.catalog());
-    if query.scope.as_ref().is_some_and(|scope| has_own_tables(scope) || scope.refusals.is_some()) {
+    if query.scope.as_ref().is_some_and(|scope| has_own_tables(scope) || scope.past.is_some()) {
         return None;
     }
     let Sql::Text(text) = &query.sql else { return None };

@@ -105,7 +105,7 @@ pub(crate) struct Relations<'a> {
     /// It is absent if the query names no relation, since such a query takes no snapshot.
     scope: Option<&'a QueryScope>,
     pub(super) statement: Arc<StatementValues>,
-    session: SessionInputs<'a>,
+    session: SessionInputs,
     found: RefCell<HashMap<RelationName, Arc<dyn TableProvider>>>,
     catalogs: RefCell<HashMap<CatalogKey, Arc<dyn TableProvider>>>,
     /// The views that could not be planned. Several passes look each name up, so trying again would double the work at each level.
@@ -131,12 +131,14 @@ impl<'a> Relations<'a> {
         scope: Option<&'a QueryScope>,
     ) -> Self {
         let statement = settings.statement.upgrade().unwrap_or_default();
+        let newest = scope.map(|scope| Arc::clone(scope.present.as_ref().unwrap_or(&scope.catalog)));
+        let shown = settings.with_roles_in(&newest.unwrap_or_else(|| sources.system.log().latest().catalog).access);
         Self {
             sources,
             state,
             settings,
             scope,
-            session: SessionInputs::new(settings, Arc::clone(&statement)),
+            session: SessionInputs::new(shown, Arc::clone(&statement)),
             statement,
             found: RefCell::default(),
             catalogs: RefCell::default(),
@@ -314,7 +316,7 @@ impl<'a> Relations<'a> {
             _ if stored.is_query_history() && scope.catalog.names.contains_key(&stored) => self
                 .user_relation(&stored, scope)
                 .and_then(|rows| super::own_statements::only(rows, self.settings.role, scope).map_err(from_datafusion)),
-            "silt" => Ok(system::table(declared, &self.sources.system, scope, self.settings)),
+            "silt" => Ok(system::table(declared, &self.sources.system, scope, &self.session.settings)),
             _ => self.catalog_view(declared),
         })
     }
@@ -338,6 +340,7 @@ impl<'a> Relations<'a> {
         }
         match scope.substitutes.iter().find(|(name, _)| WrittenName::from(name) == *written) {
             Some((name, _)) => Ok(Some(name.clone())),
+            None if let Some(past) = &scope.past => past.find(&self.settings.search_path, written),
             None => self.settings.search_path.find(&scope.catalog, self.settings.role, written),
         }
     }
@@ -349,13 +352,14 @@ impl<'a> Relations<'a> {
             (Some(relation), _) => relation,
             (None, Some(Relation::Table(id))) => SiltTable::provider(self.sources.reader, &scope.snapshot, *id)?,
             (None, Some(Relation::View(view))) => {
-                if let Some(error) = self.failed.borrow().get(name) {
+                let refusal = scope.past.as_ref().and_then(|past| past.refusals.get(name));
+                if let Some(error) = refusal.or(self.failed.borrow().get(name)) {
                     return Err(error.clone());
                 }
                 let plan = self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query);
                 let plan =
                     plan.inspect_err(|error| _ = self.failed.borrow_mut().insert(name.clone(), error.clone()))?;
-                view_of(if view.is_barrier { barriers::around(plan) } else { plan })
+                view_of(if view.hides_rows() { barriers::around(plan) } else { plan })
             }
             (None, None) => return Err(no_such_relation(name)),
         };
@@ -613,14 +617,16 @@ impl ContextProvider for Relations<'_> {
             let latest = || self.sources.system.log().latest().catalog;
             let catalog = self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog));
             // Whoever wrote a view must not change the session of its reader.
+            let shown = &self.session.settings;
             let settings = match self.settings.changes {
                 Some(_) if !self.open_views.borrow().is_empty() => {
-                    &Arc::new(QuerySettings { changes: None, ..QuerySettings::clone(self.settings) })
+                    &Arc::new(QuerySettings { changes: None, ..QuerySettings::clone(shown) })
                 }
-                _ => self.settings,
+                _ => shown,
             };
             let present = self.scope.and_then(|scope| scope.present.clone());
-            let function = system::function(name, catalog, present, settings, namesakes::parse_to_show)?;
+            let is_in_view = self.open_views.borrow().iter().any(|open| catalog.view_named(&open.name).is_some());
+            let function = system::function(name, catalog, present, is_in_view, settings, namesakes::parse_to_show)?;
             self.session.was_asked.set(true);
             Some(function)
         })

@@ -22,7 +22,7 @@ use super::constraints::check_definition;
 use super::definitions::{StoredParser, view_definition};
 use super::names::{self, ListedRelation, NameContext, constant, integers, quoted};
 use super::objects::acl_item;
-use super::roles::{has_privilege, has_role, inquiry, unrecognized};
+use super::roles::{Asked, has_privilege, has_role, inquiry, unrecognized};
 use super::source::shows_stats;
 use super::{aliases, long_names, routines, types, variables};
 
@@ -45,7 +45,7 @@ const NEED_NO_SNAPSHOT: [&str; 10] = [
 pub(crate) fn looks_up_names(name: &str) -> bool {
     static GIVEN_A_CATALOG: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
         let is_given_one = |name: &String| {
-            function(name, Arc::new(Catalog::new(Epoch(0))), None, &Arc::default(), |_, _| {
+            function(name, Arc::new(Catalog::new(Epoch(0))), None, false, &Arc::default(), |_, _| {
                 Err(Error::internal("nothing is called"))
             })
             .is_some()
@@ -57,11 +57,12 @@ pub(crate) fn looks_up_names(name: &str) -> bool {
 }
 
 /// These read one catalog, so unlike other functions they are made for each query. `present` is given if that catalog is an
-/// older snapshot's.
+/// older snapshot's. `is_in_view` says that a user's view makes the call.
 pub(crate) fn function(
     name: &str,
     catalog: Arc<Catalog>,
     present: Option<Arc<Catalog>>,
+    is_in_view: bool,
     settings: &Arc<QuerySettings>,
     parser: StoredParser,
 ) -> Option<Arc<ScalarUDF>> {
@@ -69,6 +70,8 @@ pub(crate) fn function(
     let asker = settings.role;
     let context = NameContext::new(Arc::clone(&catalog), settings);
     let access = Arc::clone(&catalog.access);
+    let later = present.clone().map(|present| NameContext::new(present, settings));
+    let asked = Asked { snapshot: NameContext::new(Arc::clone(&catalog), settings), present: later, asker, is_in_view };
     Some(match name {
         // All of these are in `pg_catalog`, which is always searched.
         "pg_type_is_visible"
@@ -82,7 +85,7 @@ pub(crate) fn function(
         | "pg_statistics_obj_is_visible"
         | "has_function_privilege" => constant(name, true.into()),
         // Every role may use every type.
-        "has_type_privilege" => inquiry(name, 2, access, asker, move |_, _, ty, right| match ty.parse() {
+        "has_type_privilege" => inquiry(name, 2, asked, |context, _, ty, right| match ty.parse() {
             _ if !right.to_lowercase().starts_with("usage") => Err(unrecognized(right)),
             Ok(oid) => Ok(types::formatted(oid, None).map(|_| true)),
             Err(_) if types::is_built_in(ty) || context.oid_of(ty).is_some() => Ok(Some(true)),
@@ -116,7 +119,8 @@ pub(crate) fn function(
         // A privilege is always on all of a table's columns, and on its sequences.
         "has_table_privilege" | "has_any_column_privilege" | "has_column_privilege" | "has_sequence_privilege" => {
             let argument_count = if name == "has_column_privilege" { 3 } else { 2 };
-            inquiry(name, argument_count, access, asker, move |access, role, table, right| {
+            inquiry(name, argument_count, asked, |context, role, table, right| {
+                let access = &context.catalog.access;
                 let oid = context.oid_of(table).ok_or_else(|| no_such_relation(table))?;
                 match context.relation(oid) {
                     None => Ok(None),
@@ -129,21 +133,22 @@ pub(crate) fn function(
                 }
             })
         }
-        "has_schema_privilege" => inquiry(name, 2, access, asker, move |access, role, schema, right| {
+        "has_schema_privilege" => inquiry(name, 2, asked, |context, role, schema, right| {
+            let Catalog { access, namespaces, .. } = &*context.catalog;
             match schema.parse().map_or(Some(schema), |oid| context.namespace(oid)) {
-                Some(name) if catalog.namespaces.contains(name) => {
+                Some(name) if namespaces.contains(name) => {
                     has_privilege(access, role, access.schema(name), right).map(Some)
                 }
                 Some(name) if !SYSTEM_SCHEMAS.contains(&name) => Err(no_such_schema(name)),
                 known => Ok(known.map(|_| right.eq_ignore_ascii_case("usage"))),
             }
         }),
-        "has_database_privilege" => inquiry(name, 2, access, asker, |access, role, _, right| {
-            has_privilege(access, role, &access.database, right).map(Some)
+        "has_database_privilege" => inquiry(name, 2, asked, |context, role, _, right| {
+            has_privilege(&context.catalog.access, role, &context.catalog.access.database, right).map(Some)
         }),
-        "pg_has_role" => {
-            inquiry(name, 2, access, asker, |access, role, group, right| has_role(access, role, group, right).map(Some))
-        }
+        "pg_has_role" => inquiry(name, 2, asked, |context, role, group, right| {
+            has_role(&context.catalog.access, role, group, right).map(Some)
+        }),
         "acldefault" => {
             let returns =
                 |types: &[&DataType]| (types.len() == 2).then(|| DataType::new_list(DataType::Utf8View, true));

@@ -132,7 +132,7 @@ impl Upkeep {
                 Err(error) => Err(error),
             };
             let Err(error) = outcome else { continue };
-            tracing::info!(%error, table = %self.recipe.definition.table, "a rollup is suspended");
+            tracing::info!(error = error.without_values(), table = %self.recipe.definition.table, "a rollup is suspended");
             counter!("silt_rollup_suspensions_total").increment(1);
             if began.elapsed() > cost + MAX_SUSPENSION {
                 suspension = MIN_SUSPENSION;

@@ -62,7 +62,9 @@ impl TableReader {
                 let pool = self.pool(&catalog);
                 let is_news = is_news(&recorder.unpublished.lock(), pool.heat);
                 if self.heat_still_for() >= if is_news { NEWS_INTERVAL } else { USUAL_INTERVAL } {
-                    let edit = PoolEdit::AddHeat(std::mem::take(&mut *recorder.unpublished.lock()));
+                    let mut recorded = std::mem::take(&mut *recorder.unpublished.lock());
+                    recorded.forget_erasable_bounds(&catalog);
+                    let edit = PoolEdit::AddHeat(recorded);
                     if let Err(error) = self.0.log.propose(Maintenance::Pool(pool.name.clone(), edit)).await {
                         tracing::debug!(%error, "dropped some heat");
                     }

@@ -36,6 +36,8 @@ pub(super) struct ColumnUses {
     pub columns: BTreeSet<String>,
     /// Whether a wildcard or a `NATURAL JOIN` would take in a new column too.
     pub takes_all: bool,
+    /// Whether an alias's list names some of them by their places.
+    pub counts_places: bool,
     /// The names, with no table or with the relation's, that stand where its columns can be seen. A new column could capture one.
     pub open_names: BTreeSet<String>,
 }
@@ -141,6 +143,7 @@ impl UseFinder<'_> {
         let mut scope = SelectScope::default();
         select.from.iter().for_each(|from| self.add_joined(from, &mut scope));
         self.uses.add(scope.columns.iter().filter(|column| column.is_named_by_position));
+        self.uses.counts_places |= scope.columns.iter().any(|it| it.is_named_by_position && it.watched.is_some());
         self.scopes.push(scope);
     }
 

@@ -13,6 +13,7 @@ mod instants;
 mod naming;
 mod not_null;
 pub(crate) mod past_table;
+pub(crate) mod past_view;
 mod rekey;
 mod reshaping;
 pub(crate) mod sequence;

@@ -1,23 +1,24 @@
-//! `CLONE`, `RESTORE TABLE` and `UNDROP`. Each finds a table in a kept manifest, checks the role's rights then and now, has it
+//! `CLONE`, `RESTORE TABLE` and `UNDROP`. Each finds a table in a kept manifest, asks [`Past`] for the role's rights, has it
 //! [copied](copy_table), and adds the DDL by which a table adopts the copy.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::access::{Acl, Object, Privileges, RoleId, denied};
-use silt_core::catalog::{Catalog, Checkpoint, DepartedRows, DepartedTable, Departure, KeptCheckpoint, Table};
+use silt_core::catalog::{Catalog, Checkpoint, DepartedRows, DepartedTable, Departure, KeptCheckpoint, Lineage, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
+use silt_core::past::Past;
 use silt_core::{
-    Column, ColumnDefault, ColumnType, Datum, Error, RelationName, Result, Schema, Sequence, SequenceId, UnixMillis,
+    Column, ColumnDefault, ColumnType, Datum, Error, Lsn, RelationName, Result, Schema, Sequence, SequenceId,
+    UnixMillis,
 };
 use silt_delta::checkpoint::Manifest;
 use silt_fold::load::TableLoader;
 use silt_history::copy_table;
-use silt_history::past::{visible_part, with_role};
 use silt_history::snapshots::{self, Borrower, HeldSnapshot};
 use silt_log::ddl::wrong_kind;
-use silt_log::{Adoption, Ddl};
+use silt_log::{Adoption, AdoptionKind, Ddl};
 use silt_sql::TimeZone;
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::refuse;
@@ -96,7 +97,8 @@ pub(super) async fn perform(
     bindings: &Bindings,
 ) -> Result<Defined> {
     let (now, loader, role) = (workspace.fresh_catalog().await?, loader_of(workspace)?, workspace.role());
-    let mut statement = PastStatement { workspace, bindings, now, loader, role };
+    let seen = workspace.catalog_lsn();
+    let mut statement = PastStatement { workspace, bindings, now, seen, judged_at: None, loader, role };
     Ok(match request {
         PastTableRequest::Clone { if_not_exists, name, of, as_of } => {
             Defined::noting("CREATE TABLE", statement.clone_table(&name, if_not_exists, &of, as_of).await?)
@@ -113,6 +115,10 @@ struct PastStatement<'a> {
     workspace: &'a mut Workspace,
     bindings: &'a Bindings,
     now: Arc<Catalog>,
+    /// The LSN of `now`.
+    seen: Lsn,
+    /// For the [`Adoption`].
+    judged_at: Option<Lsn>,
     loader: TableLoader,
     role: RoleId,
 }
@@ -148,11 +154,8 @@ impl PastStatement<'_> {
         let (origin, table, notice) = match as_of {
             Some(text) => {
                 let (origin, described) = self.origin_as_of(&text).await?;
-                let then = with_role(role, origin.catalog(), &now);
-                let renamed = || then.tables.get(&present_table(&now, of, self.bindings).ok()?.id);
-                let table = present_table(&then, of, self.bindings).or_else(|error| renamed().ok_or(error));
-                let table = table.map_err(|error| error.context(format!("in {described}")))?.clone();
-                then.access.check_named(role, &table.name, Privileges::SELECT)?;
+                let past = Past::new(role, origin.catalog(), now.clone());
+                let table = self.find(&past, of).map_err(|error| error.context(format!("in {described}")))?;
                 (origin, table, Some(format!("cloning from {described}")))
             }
             None => {
@@ -164,31 +167,47 @@ impl PastStatement<'_> {
                 (origin, table, None)
             }
         };
-        if let Some(present) = now.tables.get(&table.id) {
-            self.workspace.authorize(present, Privileges::SELECT).await?;
-        }
-        let table = visible_part(role, origin.catalog(), &table, &*self.workspace.refresh().await?)?;
+        self.now = self.workspace.refresh().await?;
+        self.seen = self.workspace.catalog_lsn();
+        let past = Past::new(role, origin.catalog(), self.now.clone());
+        self.authorize_read(&past, &table).await?;
+        let table = past.visible_part(&table)?;
         self.create(&name, origin.catalog(), &table).await?;
-        self.adopt(origin, &table, name, None).await.map(|()| notice)
+        self.adopt(origin, &table, name, AdoptionKind::Clone, None).await.map(|()| notice)
     }
 
-    async fn restore(&mut self, name: &WrittenName, as_of: Option<String>) -> Result<Option<String>> {
+    /// The table that a query of the past would read by this name.
+    fn find(&self, past: &Past, written: &WrittenName) -> Result<Arc<Table>> {
+        let name = past.find(&self.bindings.settings.search_path, written)?.ok_or_else(|| no_such_relation(written))?;
+        past.then.table_named(&name).cloned().ok_or_else(|| wrong_kind(&name, "table"))
+    }
+
+    /// Checks that the role may read a table of the past, and has the commit check that it still may.
+    async fn authorize_read(&mut self, past: &Past, table: &Table) -> Result<()> {
+        past.check_read(&table.name, None)?;
+        match past.later(table) {
+            Some(later) => self.workspace.authorize(later, Privileges::SELECT).await?,
+            None => self.judged_at = (self.role != RoleId::ADMIN).then_some(self.seen),
+        }
+        Ok(())
+    }
+
+    async fn restore(&mut self, written: &WrittenName, as_of: Option<String>) -> Result<Option<String>> {
         let (now, role) = (self.now.clone(), self.role);
-        let present = present_table(&now, name, self.bindings)?;
+        let present = present_table(&now, written, self.bindings)?;
         let name = &present.name;
         now.access.check_owner(role, &Object::Relation(name.clone()))?;
         self.workspace.authorize(present, Privileges::TRUNCATE).await.map_err(advise_cloning)?;
         let (origin, table, notice) = match as_of {
             Some(text) => {
                 let (origin, described) = self.origin_as_of(&text).await?;
-                let then = with_role(role, origin.catalog(), &now);
-                let absent = || no_such_relation(name).context(format!("in {described}"));
-                let table = then.tables.get(&present.id).or(then.table_named(name)).ok_or_else(absent)?.clone();
-                then.access
-                    .check_owner(role, &Object::Relation(table.name.clone()))
-                    .map_err(|it| it.context(format!("in {described}")))?;
-                visible_part(role, &then, &table, &now)?;
-                (origin, table, Some(format!("restoring from {described}")))
+                let past = Past::new(role, origin.catalog(), now.clone());
+                let table =
+                    self.find_to_restore(&past, written, name).map_err(|it| it.context(format!("in {described}")))?;
+                self.authorize_read(&past, &table).await?;
+                let whose =
+                    if table.identity() == present.identity() { "" } else { ", when another table had this name" };
+                (origin, table, Some(format!("restoring from {described}{whose}")))
             }
             None => {
                 let message = format!("\"{name}\" has not been truncated within history.retention");
@@ -212,7 +231,25 @@ impl PastStatement<'_> {
                 self.workspace.push_ddl(identity::renumber(self.workspace, present, column, first)).await?;
             }
         }
-        self.adopt(origin, &table, name.clone(), None).await.map(|()| notice)
+        self.adopt(origin, &table, name.clone(), AdoptionKind::Restore, None).await.map(|()| notice)
+    }
+
+    /// The table whose rows are to replace those of `name`, which is what `written` means today.
+    fn find_to_restore(&self, past: &Past, written: &WrittenName, name: &RelationName) -> Result<Arc<Table>> {
+        let table = past.table_named(name).ok_or_else(|| no_such_relation(name))?;
+        let shown = self.find(past, written)?;
+        if shown.id != table.id {
+            let message = format!(
+                "\"{written}\" means a table of schema \"{}\", and not the one that it means today",
+                shown.name.schema()
+            );
+            return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message).with_hint("Write the name with its schema."));
+        }
+        past.then.access.check_owner(self.role, &Object::Relation(table.name.clone()))?;
+        if !past.owns(table) {
+            return Err(denied(format!("must still be owner of the table that was {}", table.name)));
+        }
+        Ok(shown)
     }
 
     async fn undrop(&mut self, written: &WrittenName) -> Result<Option<String>> {
@@ -225,14 +262,24 @@ impl PastStatement<'_> {
         self.check_creatable(&name)?;
         let (origin, departed) = self.departed(Departure::Dropped(name.clone()), &name, absent).await?;
         let table = origin.catalog().tables[&departed.stand_in].clone();
-        let mut acl = origin.catalog().access.relation(&table.name).clone();
-        // A `REVOKE` from all tables could not reach this one.
-        let is_in_doubt = !acl.grants.is_empty() && self.now.access.last_revocation > Some(departed.at);
-        acl.grants.retain(|_, _| !is_in_doubt);
-        let notice =
-            format!("\"{name}\" has none of its grants, because privileges have been revoked since it was dropped");
+        let mut acl = Acl { owner: departed.owner, ..origin.catalog().access.relation(&table.name).clone() };
+        let (kind, doubt) = if departed.is_undropped {
+            acl.owner = self.role;
+            (AdoptionKind::Clone, Some("it has been undropped before"))
+        } else {
+            self.judged_at = Some(self.seen);
+            let dropped = Table { id: departed.table, ..Table::clone(&table) };
+            let lineage = Arc::new(Lineage::after(&dropped, &table.schema.columns));
+            // A `REVOKE` from all tables could not reach this one.
+            let doubt = self.now.access.has_revoked_since(departed.at);
+            let doubt = doubt.then_some("privileges have been revoked since it was dropped");
+            (AdoptionKind::Undrop { dropped_at: departed.at, lineage }, doubt)
+        };
+        let notice = doubt.filter(|_| !acl.grants.is_empty());
+        let notice = notice.map(|why| format!("\"{name}\" has none of its grants, because {why}"));
+        acl.grants.retain(|_, _| doubt.is_none());
         self.create(&name, origin.catalog(), &table).await?;
-        self.adopt(origin, &table, name, Some(acl)).await.map(|()| is_in_doubt.then_some(notice))
+        self.adopt(origin, &table, name, kind, Some(acl)).await.map(|()| notice)
     }
 
     /// Finds out before any waiting whether the table could be created. Only this holds a new name to its limit.
@@ -291,6 +338,8 @@ impl PastStatement<'_> {
             let departed = catalog.history.departed.get(&key).ok_or_else(|| absent.clone())?.clone();
             if !catalog.access.has_rights_of(self.role, departed.owner) {
                 return Err(denied(format!("must have been owner of relation {name}")));
+            } else if departed.is_undropped && !catalog.access.is_superuser(self.role) {
+                return Err(denied(format!("permission denied to undrop {name} a second time: this needs SUPERUSER")));
             } else if let Some(saved) = departed.saved() {
                 return Ok((self.read(saved.clone(), None).await?, departed));
             } else if departed.unsaved().is_none() {
@@ -326,14 +375,22 @@ impl PastStatement<'_> {
     }
 
     /// With an `acl`, the table gets its comments back too.
-    async fn adopt(&mut self, origin: CopyOrigin, table: &Table, name: RelationName, acl: Option<Acl>) -> Result<()> {
+    async fn adopt(
+        &mut self,
+        origin: CopyOrigin,
+        table: &Table,
+        name: RelationName,
+        kind: AdoptionKind,
+        acl: Option<Acl>,
+    ) -> Result<()> {
         origin.catalog().check_whole(table.id)?;
         let annotations = origin.catalog().annotations.get(&table.name).filter(|_| acl.is_some()).cloned();
         let (load, files) = copy_table(&self.loader, &origin.checkpoint, &origin.manifest, table).await?;
         // The name must still mean the table whose columns were compared.
         let catalog = self.workspace.catalog().await?;
         let adopter = catalog.table_named(&name).ok_or_else(|| no_such_relation(&name))?.id;
-        let adoption = Ddl::Adopt(Adoption { name, load: files.load, acl, annotations });
+        let adoption =
+            Ddl::Adopt(Adoption { name, load: files.load, acl, annotations, kind, judged_at: self.judged_at });
         self.workspace.rely_on(adoption.premises(&catalog));
         self.workspace.refresh().await?;
         self.workspace.push_ddl_without_premises(adoption).await?;

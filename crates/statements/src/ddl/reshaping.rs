@@ -29,6 +29,8 @@ pub(super) struct Reshaping {
     retyped: BTreeSet<String>,
     /// The names of the columns that have been added or renamed.
     new_names: BTreeSet<String>,
+    /// Whether a column may have another place, though none before it has been dropped.
+    moves_columns: bool,
 }
 
 pub(super) enum Effect {
@@ -50,6 +52,27 @@ impl Reshaping {
             retyped: retyped.map(|(old, _)| old.name.clone()).collect(),
             columns: old.map(|(old, new)| (old.name.clone(), new.map(|new| new.name.clone()))).collect(),
             new_names: new.map(|new| new.name.clone()).collect(),
+            moves_columns: false,
+        }
+    }
+
+    /// That from a table of today to the one that its name means in the past, which may be another table with any columns.
+    pub fn of_past(today: &Table, then: &Table) -> Self {
+        let matched = today.columns_in(then);
+        // A date and an integer are held alike too, but no `ALTER TABLE` makes one of the other.
+        let is_alike =
+            |one: ColumnType, other| computes_alike(one, other) && (one.widens_to(other) || other.widens_to(one));
+        let retyped =
+            matched.iter().filter(|(new, old)| old.is_some_and(|old| old.ty != new.ty && !is_alike(old.ty, new.ty)));
+        let returning =
+            then.columns_in(today).into_iter().filter(|(old, new)| new.is_none_or(|new| new.name != old.name));
+        let mut places = matched.iter().zip(then.schema.visible_columns());
+        Self {
+            relation: today.name.clone(),
+            retyped: retyped.map(|(new, _)| new.name.clone()).collect(),
+            columns: matched.iter().map(|(new, old)| (new.name.clone(), old.map(|old| old.name.clone()))).collect(),
+            new_names: returning.map(|(old, _)| old.name.clone()).collect(),
+            moves_columns: places.any(|((_, old), at_its_place)| old.is_some_and(|old| old.id != at_its_place.id)),
         }
     }
 
@@ -60,6 +83,7 @@ impl Reshaping {
             columns: columns[..kept].iter().map(|old| (old.name.clone(), Some(old.name.clone()))).collect(),
             retyped: BTreeSet::new(),
             new_names: columns[kept..].iter().map(|new| new.name.clone()).collect(),
+            moves_columns: false,
         }
     }
 
@@ -80,6 +104,7 @@ impl Reshaping {
             // An earlier rewrite names columns that the view does not use.
             || (view.query.contains(AS_ALTERED) && self.columns.iter().any(|(old, new)| new.as_ref() != Some(old)))
             || self.new_names.iter().any(|new| uses.takes_all || uses.open_names.contains(new))
+            || (self.moves_columns && (uses.takes_all || uses.counts_places))
             // Uses are found by the relation's columns, so they say nothing if it had none.
             || (self.columns.is_empty() && self.changes_names())
         {

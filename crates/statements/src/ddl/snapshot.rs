@@ -161,6 +161,10 @@ async fn vacuum(
     if names.is_empty() {
         tables.extend(catalog.tables.values().filter(|table| !table.name.is_temporary() && check_owner(table).is_ok()));
     }
+    // It comes first, so that query nodes have heard of it before the log is purged.
+    for table in tables.iter().filter(|table| !table.has_erasures) {
+        context.log.propose(Maintenance::NoteErasure(table.id)).await?;
+    }
     futures::future::try_join_all(tables.iter().map(|table| context.log.vacuum(table.id)).collect_vec()).await?;
     let mut ended = Lsn::ZERO;
     for table in &tables {
@@ -168,15 +172,29 @@ async fn vacuum(
     }
     let has_passed = |catalog: &Catalog| catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn) >= ended;
     let catalog = until_checkpoint(&context.log, has_passed).await?;
-    let notices = tables.iter().map(|table| erasure_notice(&catalog, table, ended, context.settings.marker_lifetime));
+    let orphans = orphaned_copies(&catalog);
+    let notices =
+        tables.iter().map(|table| erasure_notice(&catalog, table, &orphans, ended, context.settings.marker_lifetime));
     Ok(Defined::noting("VACUUM", Some(notices.collect_vec().join("\n")).filter(|notice| !notice.is_empty())))
 }
 
+/// The tables that were cloned or restored from one that has been dropped. Nothing says which table took its place.
+fn orphaned_copies(catalog: &Catalog) -> Vec<&Table> {
+    let identities = std::collections::BTreeSet::from_iter(catalog.tables.values().map(|table| table.identity()));
+    catalog.tables.values().filter(|table| !identities.contains(&table.family())).map(|table| &**table).collect()
+}
+
 /// Says where the rows that were dead before a `VACUUM FULL` may still be. It `ended` at that LSN.
-fn erasure_notice(catalog: &Catalog, table: &Table, ended: Lsn, marker_lifetime: Duration) -> String {
+fn erasure_notice(
+    catalog: &Catalog,
+    table: &Table,
+    orphans: &[&Table],
+    ended: Lsn,
+    marker_lifetime: Duration,
+) -> String {
     let history = &catalog.history;
-    let older =
-        || history.checkpoints.range(..ended).map(|(_, kept)| kept).filter(|kept| kept.next.table > table.family());
+    // Even one from before the table was made may have its rows, in the table that it replaced.
+    let older = || history.checkpoints.range(..ended).map(|(_, kept)| kept);
     let mut sentences = vec![format!("{} no longer holds its dead rows.", table.name)];
 
     let names = history.names.iter().filter(|(_, name)| older().any(|kept| history.kept_by(name) == Some(kept)));
@@ -184,11 +202,17 @@ fn erasure_notice(catalog: &Catalog, table: &Table, ended: Lsn, marker_lifetime:
     if !names.is_empty() {
         sentences.push(format!("These snapshots may have them until they are dropped: {names}."));
     }
-    let relatives = catalog.tables.values().filter(|other| other.family() == table.family() && other.id != table.id);
+    let relatives = catalog.tables.values().filter(|other| other.is_related_to(table) && other.id != table.id);
     let relatives = relatives.map(|other| format!("\"{}\"", other.name)).join(", ");
     if !relatives.is_empty() {
         sentences.push(format!(
             "These tables are related to it by CLONE, and need a DELETE and a VACUUM FULL of their own: {relatives}."
+        ));
+    }
+    let strays = orphans.iter().filter(|it| !it.is_related_to(table)).map(|it| format!("\"{}\"", it.name)).join(", ");
+    if !strays.is_empty() {
+        sentences.push(format!(
+            "These tables have rows of tables that are gone, and need a DELETE and a VACUUM FULL if it replaced one: {strays}."
         ));
     }
     // A dropped table may be a clone, or share a pack with this one.
@@ -211,5 +235,6 @@ fn erasure_notice(catalog: &Catalog, table: &Table, ended: Lsn, marker_lifetime:
         "Earlier backups have the rows, and the history of queries has the text of each statement that named them."
             .into(),
     );
+    sentences.push("A bucket that keeps versions has them too, and so may a log node's files called damaged-….".into());
     sentences.join(" ")
 }

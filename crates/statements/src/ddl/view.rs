@@ -319,23 +319,28 @@ async fn reshape_under_views(
             Effect::None if columns.is_some() && column_names(workspace, &name, bindings).await? == columns => continue,
             Effect::None | Effect::Rebinds => {}
         }
-        // The rewritten table goes by an alias, so a column's schema could no longer tell it from a namesake.
-        let bound_names = view.bindings();
-        let spellings =
-            bound_names.iter().filter(|(_, meant)| *meant == relation).map(|(written, _)| &written.name).collect_vec();
-        if bound_names.iter().any(|(written, meant)| meant != relation && spellings.contains(&&written.name))
-            && has_column_with_schema(view)?
-        {
-            return Err(in_the_way(&name, relation));
-        }
-        let View { is_barrier, is_materialized, .. } = **view;
-        let view = View { is_barrier, is_materialized, ..stored::view(reshaping.rewritten(view)?, bound_names)? };
+        let view = rewritten(view, &reshaping, relation)?.ok_or_else(|| in_the_way(&name, relation))?;
         workspace.push_ddl(Ddl::RewriteView { name: name.clone(), view, owner }).await?;
         if columns.is_some() && column_names(workspace, &name, bindings).await? != columns {
             return Err(in_the_way(&name, relation));
         }
     }
     Ok(has_effect)
+}
+
+/// The view with a text that means what it did before `relation` was reshaped, if there can be one.
+pub(super) fn rewritten(view: &View, reshaping: &Reshaping, relation: &RelationName) -> Result<Option<View>> {
+    // The rewritten table goes by an alias, so a column's schema could no longer tell it from a namesake.
+    let bound_names = view.bindings();
+    let spellings =
+        bound_names.iter().filter(|(_, meant)| *meant == relation).map(|(written, _)| &written.name).collect_vec();
+    if bound_names.iter().any(|(written, meant)| meant != relation && spellings.contains(&&written.name))
+        && has_column_with_schema(view)?
+    {
+        return Ok(None);
+    }
+    let View { is_barrier, is_materialized, .. } = *view;
+    Ok(Some(View { is_barrier, is_materialized, ..stored::view(reshaping.rewritten(view)?, bound_names)? }))
 }
 
 fn has_column_with_schema(view: &View) -> Result<bool> {

@@ -422,6 +422,11 @@ impl Workspace {
         Ok(has_effect)
     }
 
+    /// The LSN of the committed state under the present statement's catalog.
+    pub fn catalog_lsn(&self) -> Lsn {
+        self.view.as_ref().expect("the statement has taken its catalog").snapshot().lsn
+    }
+
     /// Makes the commit depend on these facts about the present statement's catalog.
     pub fn rely_on(&mut self, premises: impl IntoIterator<Item = Premise>) {
         let committed = &self.view.as_ref().expect("a premise comes from a view").snapshot().catalog;

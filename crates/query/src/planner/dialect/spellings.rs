@@ -33,25 +33,31 @@ use crate::planner::tree::syntax::{
     operator, outcome, string, string_in, take,
 };
 
-pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
+pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs) -> Result<()> {
     outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))
 }
 
 /// What a query may ask of its session and the clock. Having been asked, its plan is of no use to another.
-pub(crate) struct SessionInputs<'a> {
-    settings: &'a QuerySettings,
+pub(crate) struct SessionInputs {
+    /// With the roles as they are now.
+    pub settings: Arc<QuerySettings>,
     statement: Arc<StatementValues>,
     pub was_asked: Cell<bool>,
 }
 
-impl<'a> SessionInputs<'a> {
-    pub fn new(settings: &'a QuerySettings, statement: Arc<StatementValues>) -> Self {
+impl SessionInputs {
+    pub fn new(settings: Arc<QuerySettings>, statement: Arc<StatementValues>) -> Self {
         Self { settings, statement, was_asked: Cell::new(false) }
     }
 
     fn settings(&self) -> &QuerySettings {
         self.was_asked.set(true);
-        self.settings
+        &self.settings
+    }
+
+    fn current_user(&self) -> Option<&str> {
+        let chosen = self.settings().variable("role").filter(|&role| role != "none");
+        chosen.or(self.settings.variable("session_authorization"))
     }
 
     /// The time that a function of this name gives.
@@ -64,7 +70,7 @@ impl<'a> SessionInputs<'a> {
 }
 
 struct Dialect<'a> {
-    session: &'a SessionInputs<'a>,
+    session: &'a SessionInputs,
     /// The `WINDOW` clause of each enclosing query, innermost last. It outlasts its `SELECT`, for `ORDER BY` to use.
     windows: Vec<NamedWindows>,
 }
@@ -160,7 +166,7 @@ impl Dialect<'_> {
             }
             // The parser takes this keyword for a column.
             Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_role" => {
-                self.session.settings().variables.get("session_authorization").map(string)
+                self.session.current_user().map(string)
             }
             Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_schema" => {
                 Some(call("current_schema", []))
@@ -275,10 +281,8 @@ impl Dialect<'_> {
         }
         let variable = |name: &str| self.session.settings().variable(&name.to_lowercase()).map(string);
         Ok(match &*last_name(&function.name) {
-            "current_user" | "user" | "current_role" if variable("role").is_some_and(|role| role != string("none")) => {
-                variable("role")
-            }
-            "current_user" | "session_user" | "user" | "current_role" => variable("session_authorization"),
+            "current_user" | "user" | "current_role" => self.session.current_user().map(string),
+            "session_user" => variable("session_authorization"),
             "current_database" | "current_catalog" => Some(string(crate::DATABASE)),
             // It may be written without parentheses.
             "current_schema" => Some(call("current_schema", [])),

@@ -231,7 +231,7 @@ impl<'a> TopicFollower<'a> {
         self.readers.iter_mut().for_each(|reader| reader.is_copying = false);
         let slot = SourceSlot { name: String::new(), timeline: String::new() };
         let rows = self.applier.run.progress(|progress| std::mem::take(&mut progress.rows_copied));
-        self.applier.add_event(SourceEvent::Copied { slot, rows }).await?;
+        self.applier.add_event(SourceEvent::Copied { slot, rows, keeps_identity: true }).await?;
         self.commit().await
     }
 

@@ -209,6 +209,7 @@ impl AccessParser<'_> {
             for (object, grantee) in itertools::iproduct!(objects, grantees) {
                 changes.push(AccessDdl::SetPrivileges { object, privileges, grantee, is_granted });
             }
+            changes.extend((!is_granted).then_some(AccessDdl::NoteRevocation));
             if is_granted { "GRANT" } else { "REVOKE" }
         } else {
             let groups = self.roles()?;
@@ -343,7 +344,9 @@ impl AccessParser<'_> {
             Object::Namespace(schema) => Some(AccessDdl::SetSchemaOwner { schema, owner: owner.clone() }),
             Object::PublicSchema | Object::Database => None,
         };
-        Ok(Self::all_objects(catalog).into_iter().filter(is_owned).filter_map(reassign).collect())
+        let names = old_owners.iter().map(|old| catalog.access.roles[old].name.clone());
+        let departed = names.map(|from| AccessDdl::ReassignDeparted { from, to: owner.clone() });
+        Ok(Self::all_objects(catalog).into_iter().filter(is_owned).filter_map(reassign).chain(departed).collect())
     }
 
     fn all_objects(catalog: &Catalog) -> Vec<Object> {
@@ -353,13 +356,18 @@ impl AccessParser<'_> {
         relations.cloned().map(Object::Relation).chain(schemas).chain([Object::Database]).collect()
     }
 
-    /// Revokes all that the roles were granted. PostgreSQL would also drop what they own, which is refused here.
+    /// Revokes all that the roles were granted. PostgreSQL would also drop what they own, which is refused here. Their dropped
+    /// tables go to whoever runs it, if that role could have dropped them.
     fn drop_owned(&mut self) -> Result<Vec<AccessDdl>> {
         let roles = self.role_ids()?;
         self.tokens.eat_any(&["cascade", "restrict"]);
-        let Some((catalog, _)) = self.scope else { return Ok(Vec::new()) };
+        let Some((catalog, bindings)) = self.scope else { return Ok(Vec::new()) };
         let access = &catalog.access;
-        let mut changes = Vec::new();
+        let mut changes = vec![AccessDdl::NoteRevocation];
+        for role in roles.iter().filter(|&&role| access.has_rights_of(bindings.settings.role, role)) {
+            changes
+                .push(AccessDdl::ReassignDeparted { from: access.roles[role].name.clone(), to: self.current_role()? });
+        }
         for ((creator, objects), acl) in &access.defaults {
             for grantee in acl.grants.keys().filter(|grantee| roles.contains(creator) || roles.contains(grantee)) {
                 let [creator, grantee] =
