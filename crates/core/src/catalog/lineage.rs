@@ -23,7 +23,7 @@ use crate::{Column, ColumnId, TableId};
 
 /// It is empty for a table that is the first of its identity.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineage {
+pub struct TableLineage {
     pub(super) identity: Option<TableId>,
     /// The identities of the columns that an earlier table had too.
     columns: BTreeMap<ColumnId, (TableId, ColumnId)>,
@@ -31,7 +31,7 @@ pub struct Lineage {
     former_families: BTreeSet<TableId>,
 }
 
-impl Lineage {
+impl TableLineage {
     /// That of a table with these columns which takes the place of `old`. A column continues the one that has its name.
     pub fn after(old: &Table, columns: &[Column]) -> Self {
         let continued = |new: &Column| Some((new.id, old.column_identity(old.schema.column_named(&new.name)?)));
@@ -75,7 +75,7 @@ impl Table {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LineageEdit {
     /// Makes a new table the one that was last dropped under its name. Its list takes no right from anyone, and so is no revocation.
-    Undrop { table: TableId, lineage: Arc<Lineage>, acl: Arc<Acl> },
+    Undrop { table: TableId, lineage: Arc<TableLineage>, acl: Arc<Acl> },
     /// Makes a source's copy the mirror that it replaces. The same entry drops that.
     Replace { old: TableId, new: TableId },
     /// Keeps the table related to its family, though it is about to take the rows of another.
@@ -96,7 +96,7 @@ impl Catalog {
             LineageEdit::Replace { old, new } => {
                 let old = self.tables[old].clone();
                 let new = Arc::make_mut(&mut self.tables[new]);
-                new.lineage = Arc::new(Lineage::after(&old, &new.schema.columns));
+                new.lineage = Arc::new(TableLineage::after(&old, &new.schema.columns));
                 new.family = Some(old.family());
             }
             LineageEdit::KeepFamily(table) => {

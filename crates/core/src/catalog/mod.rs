@@ -44,7 +44,7 @@ pub use self::file::{Bitmap, File, KeyIndex};
 pub use self::file_columns::{ColumnStats, FileColumns};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
 pub use self::history::{HistoryEdit, KeptCheckpoint, KeptHistory, LogTime, SnapshotName};
-pub use self::lineage::{Lineage, LineageEdit};
+pub use self::lineage::{LineageEdit, TableLineage};
 pub use self::load::{BulkLoad, Load, TableCopy};
 pub use self::member::{Member, MemberState, PoolName, Role};
 pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
@@ -167,7 +167,7 @@ pub struct Table {
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub family: Option<TableId>,
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
-    pub lineage: Arc<Lineage>,
+    pub lineage: Arc<TableLineage>,
     /// Whether `VACUUM FULL` has ever begun on it. Its heat then has [no value](HeatMap::forget_erasable_bounds) that a row may have had.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub has_erasures: bool,

@@ -44,7 +44,8 @@ pub(super) fn access_then(role: RoleId, then: &Catalog, now: &Catalog) -> Arc<Ac
     let mut access = then.access.clone();
     if let Some(present) = now.access.roles.get(&role).filter(|it| it.is_superuser || !access.roles.contains_key(&role))
     {
-        let added = SqlRole { member_of: Default::default(), ..SqlRole::clone(present) };
+        let member_of = access.roles.get(&role).map(|old| old.member_of.clone()).unwrap_or_default();
+        let added = SqlRole { member_of, ..SqlRole::clone(present) };
         Arc::make_mut(&mut access).roles.insert(role, Arc::new(added));
     }
     access

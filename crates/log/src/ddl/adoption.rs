@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{AccessEdit, Acl, Object, RoleId, denied};
-use silt_core::catalog::{Annotations, Catalog, Departure, Edit, Lineage, LineageEdit, Load, Role};
+use silt_core::catalog::{Annotations, Catalog, Departure, Edit, LineageEdit, Load, Role, TableLineage};
 use silt_core::error::SqlState;
 use silt_core::{Error, JobId, Lsn, NodeName, RelationName, Result, TableId};
 
@@ -32,7 +32,7 @@ pub enum AdoptionKind {
     /// The table becomes the one that was dropped under its name at this LSN.
     Undrop {
         dropped_at: Lsn,
-        lineage: Arc<Lineage>,
+        lineage: Arc<TableLineage>,
     },
 }
 

@@ -34,7 +34,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use silt_core::catalog::{Member, MemberState};
 use silt_core::change::KeyHashes;
@@ -81,7 +81,7 @@ struct LogNodeState {
     join: Vec<String>,
     store: Store,
     /// Ends once the store is known to be the cluster's, if anything checks that.
-    store_checked: OnceLock<Shared<BoxFuture<'static, ()>>>,
+    store_checked: parking_lot::Mutex<Option<BoxFuture<'static, ()>>>,
     contacts: Contacts,
     pledges: Pledges,
     /// These three are set in turn as it starts.
@@ -141,7 +141,7 @@ impl LogNode {
             me,
             join,
             store,
-            store_checked: OnceLock::new(),
+            store_checked: None.into(),
             contacts: Contacts::default(),
             pledges: Pledges::default(),
             identity_file,
@@ -168,7 +168,7 @@ impl LogNode {
 
     /// Has the node wait for this before it replaces another. Call it before the node runs.
     pub fn replace_only_after(&self, store_checked: BoxFuture<'static, ()>) {
-        self.0.store_checked.get_or_init(|| store_checked.shared());
+        *self.0.store_checked.lock() = Some(store_checked);
     }
 
     /// `Starting` until it has caught up, then `Up`.

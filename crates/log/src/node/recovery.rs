@@ -193,9 +193,9 @@ impl LogNodeState {
     pub(super) async fn wait_to_replace(&self, old_address: &str) {
         let identity = self.identity_file().identity();
         let is_newcomer = identity.held.is_none() && !identity.is_founder() && old_address != self.me.rpc;
-        let Some(store_checked) = self.store_checked.get().filter(|_| is_newcomer) else { return };
+        let Some(mut store_checked) = self.store_checked.lock().take().filter(|_| is_newcomer) else { return };
         let (began, question) = (Instant::now(), RecoveryQuestion { nonce: 0, cluster: None, asker: None });
-        while timeout(CHECK_WAIT, store_checked.clone()).await.is_err()
+        while timeout(CHECK_WAIT, &mut store_checked).await.is_err()
             && began.elapsed() < CHECK_WAIT_BESIDE_OLD_NODE
             && self.host.rpc.call(old_address, &question, ASK_TIMEOUT).await.is_ok()
         {

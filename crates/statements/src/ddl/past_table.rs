@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::access::{Acl, Object, Privileges, RoleId, denied};
-use silt_core::catalog::{Catalog, Checkpoint, DepartedRows, DepartedTable, Departure, KeptCheckpoint, Lineage, Table};
+use silt_core::catalog::{
+    Catalog, Checkpoint, DepartedRows, DepartedTable, Departure, KeptCheckpoint, Table, TableLineage,
+};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::past::Past;
@@ -269,7 +271,7 @@ impl PastStatement<'_> {
         } else {
             self.judged_at = Some(self.seen);
             let dropped = Table { id: departed.table, ..Table::clone(&table) };
-            let lineage = Arc::new(Lineage::after(&dropped, &table.schema.columns));
+            let lineage = Arc::new(TableLineage::after(&dropped, &table.schema.columns));
             // A `REVOKE` from all tables could not reach this one.
             let doubt = self.now.access.has_revoked_since(departed.at);
             let doubt = doubt.then_some("privileges have been revoked since it was dropped");
