@@ -151,6 +151,8 @@ impl Fence {
 /// A store that `has_moved` must have the past too, since its operator is about to discard the original.
 async fn check_whole(store: &Store, catalog: &Catalog, has_moved: bool) -> Result<()> {
     let mut needed = BTreeSet::from_iter(catalog.file_objects().cloned());
+    let unsaved = catalog.of_departed(catalog.history.departed.values().map(|it| &**it).filter(|_| has_moved));
+    needed.extend(unsaved.file_objects().cloned());
     let kept = catalog.history.manifests().filter(|_| has_moved);
     for checkpoint in catalog.checkpoint.iter().chain(kept).unique_by(|it| &it.manifest).collect_vec() {
         // The output of its open jobs does not count, since they may have been aborted and collected.

@@ -27,7 +27,6 @@ pub fn check_text(ty: ColumnType, text: &[u8], stored: Datum<'_>, zone: &TimeZon
             part
         }
         (Date | Timestamp | TimestampTz | Time | Interval, _) if has_nanoseconds(text) => "nanoseconds",
-        (Timestamp | TimestampTz | Time, _) if text.windows(3).any(|it| it == b":60") => "a leap second",
         (Varchar { .. }, Datum::Bytes(kept)) if kept.len() < text.len() => "trailing spaces",
         (Array(_), _) => {
             for item in input::array_items(&String::from_utf8_lossy(text))?.iter().flatten() {

@@ -1,6 +1,6 @@
 //! The table that a file goes into, and which of its columns each of the file's stands for.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -114,14 +114,13 @@ impl Target {
 
     /// Fails if the files differ in a value of their paths for which the table has no column.
     pub fn check_paths(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
-        let mut first = std::collections::HashMap::new();
+        let mut first = None;
         for path in paths.into_iter().filter(|_| self.listed.is_empty()) {
-            for (name, value) in folder::values_in(&path)? {
-                if *first.entry(name.clone()).or_insert_with(|| value.clone()) != value
-                    && self.wanted(&name, |_| false).is_none()
-                {
-                    return Err(self.lacks(&name).context(format_args!("the folders of {path}")));
-                }
+            let mut dropped = BTreeSet::from_iter(folder::values_in(&path)?);
+            dropped.retain(|(name, _)| self.wanted(name, |_| false).is_none());
+            if let Some((name, _)) = first.get_or_insert_with(|| dropped.clone()).symmetric_difference(&dropped).next()
+            {
+                return Err(self.lacks(name).context(format_args!("the folders of {path}")));
             }
         }
         Ok(())

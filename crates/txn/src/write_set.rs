@@ -87,6 +87,7 @@ pub struct Savepoint {
     premises: usize,
     table_reads: usize,
     displaced: usize,
+    names: usize,
     loads: usize,
 }
 
@@ -133,9 +134,10 @@ impl WriteSet {
         self.steps.iter().all(|step| matches!(step, WriteStep::Write(write) if write.table.id != table))
     }
 
-    pub fn push_load(&mut self, load: OpenLoad, files: Confirmed<LoadFiles>) {
+    pub fn push_load(&mut self, table: &Arc<Table>, load: OpenLoad, files: Confirmed<LoadFiles>) {
         assert_eq!(files.load, load.load.id, "those are another load's files");
         assert!(self.may_bulk_load(load.load.table), "a bulk load is the first thing that happens to its table");
+        self.names.note(table);
         self.loads.push(load);
     }
 
@@ -233,6 +235,7 @@ impl WriteSet {
             premises: self.premises.len(),
             table_reads: self.table_reads.len(),
             displaced: self.displaced.len(),
+            names: self.names.savepoint(),
             loads: self.loads.len(),
         }
     }
@@ -243,7 +246,7 @@ impl WriteSet {
         self.premises.truncate(savepoint.premises);
         self.table_reads.truncate(savepoint.table_reads);
         self.displaced.truncate(savepoint.displaced);
-        self.names.roll_back_to(savepoint.steps);
+        self.names.roll_back_to(savepoint.names);
         self.loads.truncate(savepoint.loads);
         self.adoptions.retain(|adoption| adoption.steps <= savepoint.steps);
         self.saved_steps = self.steps.len();
@@ -264,7 +267,7 @@ impl WriteSet {
 
     /// Order matters only within a table, so a write is appended to that table's last write if the two are alike.
     pub fn push(&mut self, write: TableWrite) {
-        self.names.note(&write.table, self.steps.len());
+        self.names.note(&write.table);
         let since_ddl = self.steps[self.saved_steps..].iter_mut().rev().map_while(|step| match step {
             WriteStep::Write(write) => Some(write),
             WriteStep::Ddl(..) => None,

@@ -15,30 +15,43 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, Error, RelationName, Result};
 use silt_log::Ddl;
 
-/// Each table as it was at the first write under its name, and how many steps came before that write.
 #[derive(Default)]
-pub(crate) struct WrittenNames(BTreeMap<RelationName, (Arc<Table>, usize)>);
+pub(crate) struct WrittenNames {
+    /// Each table as it was at the last write under its name.
+    tables: BTreeMap<RelationName, Arc<Table>>,
+    /// What each change to those replaced, in order.
+    undo: Vec<(RelationName, Option<Arc<Table>>)>,
+}
 
 impl WrittenNames {
-    pub fn note(&mut self, table: &Arc<Table>, steps_before: usize) {
+    pub fn note(&mut self, table: &Arc<Table>) {
         let is_shared = !Ddl::is_alias(table.id) && !table.name.is_temporary();
-        if is_shared && !self.0.contains_key(&table.name) {
-            self.0.insert(table.name.clone(), (table.clone(), steps_before));
+        if is_shared && self.tables.get(&table.name).is_none_or(|then| then.schema.version != table.schema.version) {
+            self.undo.push((table.name.clone(), self.tables.insert(table.name.clone(), table.clone())));
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.tables.is_empty()
     }
 
-    pub fn roll_back_to(&mut self, steps: usize) {
-        self.0.retain(|_, (_, steps_before)| *steps_before < steps);
+    pub fn savepoint(&self) -> usize {
+        self.undo.len()
+    }
+
+    pub fn roll_back_to(&mut self, savepoint: usize) {
+        for (name, before) in self.undo.drain(savepoint.min(self.undo.len())..).rev() {
+            match before {
+                Some(table) => self.tables.insert(name, table),
+                None => self.tables.remove(&name),
+            };
+        }
     }
 
     /// Fails if this table's name, or that of a column, meant another one in an earlier write.
     pub fn check(&self, table: &Table) -> Result<()> {
-        match self.0.get(&table.name) {
-            Some((then, _)) if !means_the_same(then, table) => Err(Error::retry(format!(
+        match self.tables.get(&table.name) {
+            Some(then) if !means_the_same(then, table) => Err(Error::retry(format!(
                 "{} or one of its columns was replaced after this transaction wrote it; nothing was written",
                 table.name
             ))),
@@ -46,12 +59,16 @@ impl WrittenNames {
         }
     }
 
-    /// Forgets the names to which the transaction's own DDL has given another meaning.
-    pub fn follow_own_ddl(&mut self, before: &Catalog, after: &Catalog) {
-        self.0.retain(|name, (then, _)| {
-            let holds_in = |catalog: &Catalog| catalog.table_named(name).is_some_and(|now| means_the_same(then, now));
-            holds_in(after) || (!holds_in(before) && before.names.contains_key(name))
-        });
+    /// Checks the tables that the transaction's own DDL has changed, and forgets the names to which it has given another meaning.
+    pub fn follow_own_ddl(&mut self, before: &Catalog, after: &Catalog) -> Result<()> {
+        let tables = self.tables.keys().filter_map(|name| Some((before.table_named(name)?, after.table_named(name))));
+        for (old, new) in Vec::from_iter(tables.filter(|(old, new)| new.is_none_or(|new| !Arc::ptr_eq(old, new)))) {
+            self.check(old)?;
+            if new.is_none_or(|new| !means_the_same(&self.tables[&old.name], new)) {
+                self.undo.push((old.name.clone(), self.tables.remove(&old.name)));
+            }
+        }
+        Ok(())
     }
 }
 

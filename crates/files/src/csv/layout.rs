@@ -1,8 +1,8 @@
 //! What the start of a CSV file says: its delimiter, its header, and where its rows begin.
 //!
 //! Unless the delimiter is given, each of the usual ones is tried on the first records. Those are kept that fit the table,
-//! then those that divide the first line, and then those that give all records one width, and the header too. To have
-//! two left is an error. The verdict depends only on the first [`SAMPLE_BYTES`] of text, so it is the same however the file arrives.
+//! then those that divide the first line, that give all records one width, whose header names columns, and that leave no stray quote.
+//! To have two left is an error. The verdict depends only on the first [`SAMPLE_BYTES`] of text, so it is the same however the file arrives.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,7 @@ pub struct CsvLayout {
 struct LayoutTrial {
     layout: CsvLayout,
     is_even: bool,
+    has_stray_quotes: bool,
 }
 
 impl CsvLayout {
@@ -102,9 +103,11 @@ impl CsvLayout {
             Err(_) => {}
         }
         let fits = |trial: &LayoutTrial| target.is_some_and(|target| trial.layout.fits(path, options, target));
-        let divides_header = |it: &LayoutTrial| it.layout.header.len() == it.layout.width(options);
-        let tests: [&dyn Fn(&LayoutTrial) -> bool; 4] =
-            [&fits, &|it| it.layout.width(options) > 1, &|it| it.is_even, &divides_header];
+        let names_columns = |trial: &LayoutTrial| {
+            target.is_some_and(|target| trial.layout.header.iter().all(|name| target.wanted(name, |_| false).is_some()))
+        };
+        let tests: [&dyn Fn(&LayoutTrial) -> bool; 5] =
+            [&fits, &|it| it.layout.width(options) > 1, &|it| it.is_even, &names_columns, &|it| !it.has_stray_quotes];
         for test in tests {
             if trials.len() > 1 && trials.iter().any(test) {
                 trials.retain(test);
@@ -223,21 +226,24 @@ impl LayoutTrial {
             at += taken;
         }
         let mut layout = CsvLayout { dialect: reader.dialect, rows_start: at, header, width: 0 };
+        let mut has_stray_quotes = false;
         for _ in 0..SAMPLE_RECORDS {
             let rest = &sample[at..];
             match reader.take(rest, is_whole) {
                 Ok(0) => break,
                 Ok(taken) => at += taken,
-                Err(_) => return Ok(Self { layout, is_even: false }),
+                Err(_) => return Ok(Self { layout, is_even: false, has_stray_quotes }),
             }
+            has_stray_quotes |=
+                reader.fields(rest).any(|it| !it.is_quoted && quote.is_some_and(|quote| it.text.contains(&quote)));
             if layout.width == 0 && !reader.is_blank(rest) {
                 layout.width = reader.width();
                 layout.dialect = reader.dialect;
             }
             if reader.is_row(rest, layout.width(options)).is_err() {
-                return Ok(Self { layout, is_even: false });
+                return Ok(Self { layout, is_even: false, has_stray_quotes });
             }
         }
-        Ok(Self { layout, is_even: true })
+        Ok(Self { layout, is_even: true, has_stray_quotes })
     }
 }

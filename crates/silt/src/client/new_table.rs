@@ -18,7 +18,8 @@ pub async fn create(client: &Client, table: &str, key: &[String], creation: &str
         );
         let found = first_column(client, &sql).await?;
         ensure!(
-            found.len() == key.len() && key.iter().all(|column| found.contains(column)),
+            found.len() == key.len()
+                && key.iter().all(|it| found.contains(it) || found.contains(&it.to_ascii_lowercase())),
             "{table} exists already, and its key is not {}; leave out --key, or load another table",
             quoted_names(key)
         );

@@ -414,7 +414,7 @@ impl Workspace {
         let before = (!self.writes.names.is_empty()).then(|| view.catalog().clone());
         let has_effect = view.apply(&ddl, self.role)?;
         if let Some(before) = before {
-            self.writes.names.follow_own_ddl(&before, view.catalog());
+            self.writes.names.follow_own_ddl(&before, view.catalog())?;
         }
         if has_effect {
             self.writes.push_ddl(ddl, view.catalog(), displaced);

@@ -488,8 +488,8 @@ fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
 /// As in PostgreSQL, `BETWEEN` is two comparisons, each with its own types. It stays whole only if its subject must not be copied.
 fn two_comparisons(subject: &Expr, low: &mut Expr, high: &mut Expr, negated: bool) -> Option<Expr> {
     use BinaryOperator::*;
-    // A small bound, since ranges that are nested double at each level.
-    if is_volatile(subject) || subject.to_string().len() > MAX_COPIED_BYTES / 8 {
+    // A literal may be a parameter, which has one type at both ends. Ranges that are nested double at each level.
+    if literal(subject).is_some() || is_volatile(subject) || subject.to_string().len() > MAX_COPIED_BYTES / 8 {
         return None;
     }
     let (above, both, below) = if negated { (Lt, Or, Gt) } else { (GtEq, And, LtEq) };

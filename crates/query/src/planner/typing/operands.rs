@@ -454,7 +454,15 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
             if let Some(subject) = &mut case.expr {
                 type_quoted_by(subject.get_type(schema).ok().as_slice(), whens.iter_mut().map(|when| &mut **when))?;
-                align([&mut **subject].into_iter().chain(whens).collect(), schema, Use::Compared)?;
+                let mut compared = Vec::from_iter([&mut **subject].into_iter().chain(whens));
+                align(compared.iter_mut().map(|it| &mut **it).collect(), schema, Use::Compared)?;
+                // DataFusion panics when it makes a table of constant UUIDs.
+                if compared
+                    .iter()
+                    .all(|it| matches!(it.get_type(schema), Ok(DataType::FixedSizeBinary(_) | DataType::Null)))
+                {
+                    compared.into_iter().for_each(|it| cast_to(it, DataType::Utf8View));
+                }
             }
             align(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema, Use::Chosen)
         }

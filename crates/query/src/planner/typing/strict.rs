@@ -3,9 +3,11 @@
 //!
 //! No expression changes its type here, so the plan's schemas stay true.
 
+use std::collections::BTreeSet;
+
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions::expr_fn::{abs, octet_length, random};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
@@ -217,7 +219,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         Expr::InList(mut within) => {
             for item in within.list.iter_mut().filter(|item| item.try_as_col().is_none()) {
                 // Some of its columns may yet turn out to be constants.
-                let columns = item.column_refs().into_iter().sorted().cloned().map(Expr::Column).collect_vec();
+                let columns = columns_behind(item, schema)?.into_iter().map(Expr::Column).collect_vec();
                 if !columns.is_empty() {
                     *item = NAMED_CAST.call([vec![std::mem::take(item)], columns].concat());
                 }
@@ -275,4 +277,24 @@ fn bounded(mut call: ScalarFunction, schema: &DFSchema) -> Result<ScalarFunction
     };
     call.args[guarded] = WITHIN_MEMORY.call(vec![call.args[guarded].clone(), bytes]);
     Ok(call)
+}
+
+/// The columns of the present row that a value reads, by itself or in its subqueries.
+fn columns_behind(value: &Expr, schema: &DFSchema) -> Result<BTreeSet<Column>> {
+    let mut columns = BTreeSet::from_iter(value.column_refs().into_iter().cloned());
+    value.exists(|part| {
+        let query = match part {
+            Expr::ScalarSubquery(query) => query,
+            Expr::Exists(it) => &it.subquery,
+            Expr::InSubquery(it) => &it.subquery,
+            Expr::SetComparison(it) => &it.subquery,
+            _ => return Ok(false),
+        };
+        columns.extend(query.outer_ref_columns.iter().filter_map(|outer| match outer {
+            Expr::OuterReferenceColumn(_, column) if schema.has_column(column) => Some(column.clone()),
+            _ => None,
+        }));
+        Ok(false)
+    })?;
+    Ok(columns)
 }

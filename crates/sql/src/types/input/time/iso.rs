@@ -12,7 +12,7 @@ pub(super) fn moment(input: &[u8]) -> Option<Moment> {
     let year = text.digits::<4>().filter(|&year| year > 0)?;
     let days = days_of(year, text.pair_after(b'-')?, text.pair_after(b'-')?)?;
     if text.0.is_empty() {
-        return Some(Moment { days, micros: 0, zone: Zone::Session });
+        return Some(Moment { days, ..Moment::default() });
     }
     let hour = text.pair_after(b' ').or_else(|| text.pair_after(b'T'))?;
     let minute = text.pair_after(b':')?;
@@ -21,7 +21,7 @@ pub(super) fn moment(input: &[u8]) -> Option<Moment> {
         Some(_) => return None,
         None => 0,
     };
-    Some(Moment { days, micros: time_of(hour, minute, micros)?, zone: text.zone()? })
+    Some(Moment { days, micros: time_of(hour, minute, micros)?, zone: text.zone()?, is_leap_second: false })
 }
 
 /// The text that is left. A method that finds nothing leaves it as it was.

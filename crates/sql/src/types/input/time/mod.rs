@@ -19,10 +19,12 @@ use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, check_timestamp, day_of}
 use crate::types::{DateOrder, TimeZone};
 
 /// What a text says, before its type decides which parts count.
+#[derive(Default)]
 struct Moment {
     days: i64,
     micros: i64,
     zone: Zone,
+    is_leap_second: bool,
 }
 
 #[derive(Default)]
@@ -106,7 +108,7 @@ pub(crate) fn time_of_day(input: &str) -> Result<i64> {
 
 /// Names a part of a valid text that a date, a time or a timestamp does not keep. Fractions of a microsecond are not looked for.
 pub fn dropped_part(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -> Option<&'static str> {
-    let Moment { days, micros, zone } = match ty {
+    let Moment { days, micros, zone, is_leap_second } = match ty {
         ColumnType::Time => spelled::time_of_day(input).ok()?,
         _ => moment(ty, input, session_zone.date_order).ok()?,
     };
@@ -114,6 +116,7 @@ pub fn dropped_part(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -> Op
     let is_skipped = |zone: &TimeZone| zone.to_local(zone.from_local(local)) != local;
     const SKIPPED: &str = "a time that its zone skips, and";
     match (ty, &zone) {
+        _ if is_leap_second => Some("a leap second"),
         (ColumnType::Date, _) if micros != 0 => Some("a time of day"),
         (ColumnType::Time, _) if days != 0 => Some("a date"),
         (ColumnType::TimestampTz, Zone::Session) => is_skipped(session_zone).then_some(SKIPPED),

@@ -14,18 +14,23 @@ use crate::types::{DateOrder, TimeZone};
 pub(super) fn moment(input: &[u8], order: DateOrder) -> Result<Moment, Fault> {
     let text = lower_case(input)?;
     if text == "epoch" {
-        return Ok(Moment { days: 0, micros: 0, zone: Zone::East { seconds: 0 } });
+        return Ok(Moment { zone: Zone::East { seconds: 0 }, ..Moment::default() });
     }
     let mut fields = Fields { order, ..Fields::default() };
     fields.read(&split(&text)?)?;
-    Ok(Moment { micros: fields.micros()?, days: fields.days()?, zone: fields.zone.unwrap_or_default() })
+    Ok(Moment {
+        micros: fields.micros()?,
+        days: fields.days()?,
+        is_leap_second: fields.is_leap_second(),
+        zone: fields.zone.unwrap_or_default(),
+    })
 }
 
 /// A date may come before the time, and a zone after it.
 pub(super) fn time_of_day(input: &[u8]) -> Result<Moment, Fault> {
     let text = lower_case(input)?;
     if text == "allballs" {
-        return Ok(Moment { days: 0, micros: 0, zone: Zone::Session });
+        return Ok(Moment::default());
     }
     let tokens = split(&text)?;
     let has_date = matches!(tokens[..], [Token::Compound(_), Token::Clock(_), ..]);
@@ -36,7 +41,12 @@ pub(super) fn time_of_day(input: &[u8]) -> Result<Moment, Fault> {
     if fields.clock.is_none() || fields.weekday.is_some() || (needs_date && !has_date) {
         return Err(Fault::Syntax);
     }
-    Ok(Moment { days, micros: fields.micros()?, zone: fields.zone.unwrap_or_default() })
+    Ok(Moment {
+        days,
+        micros: fields.micros()?,
+        is_leap_second: fields.is_leap_second(),
+        zone: fields.zone.unwrap_or_default(),
+    })
 }
 
 #[derive(Default)]
@@ -93,6 +103,10 @@ impl Fields {
             }
         }
         Ok(())
+    }
+
+    fn is_leap_second(&self) -> bool {
+        self.clock.is_some_and(|clock| clock.micros >= 60 * SECOND_MICROS)
     }
 
     fn has_no_date(&self) -> bool {

@@ -100,7 +100,7 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     if is_bulk {
         let files = loader.prepare(&open, &table.schema, &shuffled).await?;
         check_unchanged(&store, &objects).await?;
-        workspace.writes_mut().push_load(open, files);
+        workspace.writes_mut().push_load(&table, open, files);
     } else {
         let mut write = gather(loader, &open, workspace, &table, &shuffled).await?;
         if generates_keys {
