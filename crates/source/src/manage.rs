@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use silt_core::catalog::{DatabaseSource, ShardRewrite, SourceKind, SourceOptions, SourceServer};
+use silt_core::catalog::{
+    DatabaseSource, OriginTable, ShardRewrite, SourceKind, SourceOptions, SourceServer, SourceState,
+};
 use silt_core::error::SqlState;
 use silt_core::{Error, RelationName, Result};
 use silt_host::sealing::SealingKeys;
 use silt_log::Ddl;
-use silt_log::ddl::{SourceAlteration, SourceDdl};
+use silt_log::ddl::{SourceAlteration, SourceDdl, SourceEvent};
 use silt_txn::workspace::Workspace;
 
 use crate::address::OriginAddress;
@@ -94,12 +96,12 @@ pub async fn add_table(
 }
 
 /// Checks a new URL for a source, and returns it as the catalog is to keep it.
-pub async fn reconnect(workspace: &mut Workspace, kind: SourceKind, url: &str) -> Result<SourceServer> {
-    let address = OriginAddress::parse(url, kind)?;
+pub async fn reconnect(workspace: &mut Workspace, source: &DatabaseSource, url: &str) -> Result<SourceServer> {
+    let address = OriginAddress::parse(url, source.kind())?;
     let identify = async {
         match address.kind() {
             SourceKind::Kafka => kafka::identify(&address).await,
-            SourceKind::Mysql => mysql::inspect(&address, Some(Vec::new())).await.map(|(identity, ..)| identity),
+            SourceKind::Mysql => Box::pin(reconnect_mysql(workspace, source, &address)).await,
             SourceKind::Postgres => {
                 Ok(inspect::identify(&mut OriginConnection::for_replication(&address).await?).await?.identity)
             }
@@ -107,6 +109,39 @@ pub async fn reconnect(workspace: &mut Workspace, kind: SourceKind, url: &str) -
     };
     let identity = identify.await.map_err(for_client)?;
     address.seal(&keys_of(workspace), identity)
+}
+
+/// Moves the tables of the old URL's database to the new one's. Returns the identity, any change of which has every table copied.
+async fn reconnect_mysql(
+    workspace: &mut Workspace,
+    source: &DatabaseSource,
+    address: &OriginAddress,
+) -> Result<String> {
+    const ANEW: &str = ", given anew";
+    let old = OriginAddress::parse(&source.server.url, source.kind())?;
+    let mut moved = Vec::new();
+    for (place, table) in source.tables.iter().enumerate() {
+        if table.origin.schema == old.database && address.database != old.database && !address.database.is_empty() {
+            let origin = OriginTable { schema: address.database.clone(), ..OriginTable::clone(&table.origin) };
+            moved.push((place, Arc::new(origin)));
+        }
+    }
+    let names = moved.iter().map(|(_, table)| [table.schema.clone(), table.name.clone()]).collect();
+    let (identity, _, found) = mysql::inspect(address, Some(names)).await?;
+    refuse_any(Vec::new(), &found).map_err(|error| error.context("cannot follow that database"))?;
+    // A password is sealed differently each time. With none, the source's task could not tell that its URL was given again.
+    let is_confirmed = source.state == SourceState::Failed
+        && address.seal(&keys_of(workspace), source.server.identity.clone())? == source.server;
+    let needs_copy = is_confirmed || !moved.is_empty();
+    if !moved.is_empty() {
+        workspace.push_ddl(Ddl::Source(SourceDdl::Note(source.task, SourceEvent::Described(moved)))).await?;
+    }
+    let known = &source.server.identity;
+    Ok(match needs_copy {
+        true if identity == *known => identity + ANEW,
+        false if known.strip_suffix(ANEW) == Some(&identity) => known.clone(),
+        _ => identity,
+    })
 }
 
 fn keys_of(workspace: &Workspace) -> Arc<SealingKeys> {

@@ -175,6 +175,10 @@ impl SourceRun {
         if self.source.slot.as_ref().is_some_and(|slot| slot.name == self.slots().own()) {
             return Err(cannot_follow(why));
         }
+        self.forget_position(why).await
+    }
+
+    pub async fn forget_position(&mut self, why: &str) -> Result<()> {
         self.start_over(SourceEvent::SlotAbandoned, why).await?;
         self.position = 0;
         Ok(())

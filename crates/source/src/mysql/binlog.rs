@@ -7,13 +7,20 @@ use silt_core::{Error, Result, UnixMillis};
 use super::connection::{MysqlConnection, MysqlPacket};
 use super::gtids::{Gtid, GtidSet};
 use super::json;
+use super::statement::StatementKind;
 use super::values::{LoggedType, spelled};
 use crate::postgres::pgoutput::{SentRow, SentValue};
+use crate::run::SourceRun;
 use crate::socket::malformed;
 
 pub(super) enum BinlogEvent {
-    /// The server has sent all that it has.
-    Heartbeat,
+    /// The name of the file that the next events are from.
+    NextFile(Bytes),
+    FileBegun {
+        seconds: u64,
+    },
+    /// A file lacks this if the server crashed while writing it.
+    FileClosed,
     /// Unless it `is_open`, or `BEGIN` follows, the transaction is one statement.
     Begin {
         gtid: Gtid,
@@ -22,7 +29,9 @@ pub(super) enum BinlogEvent {
     },
     Statement {
         schema: Bytes,
+        /// In lower case.
         text: String,
+        kind: StatementKind,
     },
     Commit,
     /// Gives a table an id, until the end of its transaction.
@@ -49,39 +58,78 @@ pub(super) enum BinlogEvent {
     Remark,
 }
 
-/// Asks for every transaction that is not in the set. Two readers must not have the same id.
-pub(super) async fn request(origin: &mut MysqlConnection, after: &GtidSet, reader_id: u32) -> Result<()> {
-    let sql = format!(
-        "SET @master_binlog_checksum = 'CRC32', @source_binlog_checksum = 'CRC32', @master_heartbeat_period = 500000000,
-        @source_heartbeat_period = 500000000, @mariadb_slave_capability = 4, @slave_gtid_strict_mode = 1, @slave_connect_state = '{}'",
-        after.text()
-    );
+#[derive(Clone, Copy)]
+pub(super) struct EventHeader {
+    pub seconds: u64,
+    /// In its file.
+    pub end_offset: u64,
+}
+
+/// What to read of a log. Only the first waits for more at its end.
+#[derive(Clone, Copy)]
+pub(super) enum LogStart<'a> {
+    /// Every transaction that is not in the set.
+    After(&'a GtidSet),
+    /// The same, though the set may end with a number that MariaDB skipped, or gave to another server.
+    Near(&'a GtidSet),
+    /// All from this offset on.
+    File(&'a str, u64),
+}
+
+pub(super) async fn request(run: &SourceRun, origin: &mut MysqlConnection, start: LogStart<'_>) -> Result<()> {
+    // Two readers must not have the same id.
+    let reader_id = run.node.manager.resources().host.random.next_u64() as u32 | 1 << 31;
+    let follows = matches!(start, LogStart::After(_));
+    let mut sql = "SET @master_binlog_checksum = 'CRC32', @source_binlog_checksum = 'CRC32', @master_heartbeat_period = 500000000,
+        @source_heartbeat_period = 500000000, @mariadb_slave_capability = 4".to_owned();
+    let from_file = |name: &str, offset: u64| {
+        let mut command = vec![0x12];
+        command.put_u32_le(offset as u32);
+        command.put_u16_le((!follows).into());
+        command.put_u32_le(reader_id);
+        command.extend(name.bytes());
+        command
+    };
+    let command = match start {
+        LogStart::File(name, offset) => from_file(name, offset),
+        LogStart::After(set) | LogStart::Near(set) if origin.is_mariadb => {
+            sql += &format!(", @slave_gtid_strict_mode = {follows}, @slave_connect_state = '{}'", set.text());
+            from_file("", 4)
+        }
+        LogStart::After(set) | LogStart::Near(set) => {
+            let set = set.encoded();
+            let mut command = vec![0x1e, 4 | u8::from(!follows), 0];
+            command.put_u32_le(reader_id);
+            command.put_u32_le(0);
+            command.put_u64_le(4);
+            command.put_u32_le(set.len() as u32);
+            command.extend(set);
+            command
+        }
+    };
     origin.execute(&sql).await?;
-    let mut command = if origin.is_mariadb { vec![0x12, 4, 0, 0, 0, 0, 0] } else { vec![0x1e, 4, 0] };
-    command.put_u32_le(reader_id);
-    if !origin.is_mariadb {
-        let set = after.encoded();
-        command.put_u32_le(0);
-        command.put_u64_le(4);
-        command.put_u32_le(set.len() as u32);
-        command.extend(set);
-    }
+    origin.cuts_long_messages = true;
     origin.command(&command).await
 }
 
 impl BinlogEvent {
-    pub fn read(mut packet: MysqlPacket) -> Result<Self> {
+    pub fn read(mut packet: MysqlPacket, is_cut_short: bool) -> Result<(Self, EventHeader)> {
         if packet.number(1)? != 0 {
             return Err(Error::retry("MySQL has ended the stream"));
         }
         let mut body = MysqlPacket(packet.bytes(packet.0.len().saturating_sub(4))?);
         let is_intact = u64::from(crc32fast::hash(&body.0)) == packet.number(4)?;
         let (seconds, code, server) = (body.number(4)?, body.number(1)?, body.number(4)? as u32);
-        body.bytes(10)?;
+        let (_length, end_offset, _flags) = (body.number(4)?, body.number(4)?, body.number(2)?);
         let at = UnixMillis(1000 * seconds);
-        Ok(match code {
-            3..=5 | 13..=15 | 28 | 29 | 35 | 160 | 161 | 163 | 164 => Self::Remark,
-            27 | 41 => Self::Heartbeat,
+        let event = match code {
+            // The server makes this one up, and gives it no time.
+            4 if seconds == 0 => Self::NextFile(body.bytes(8).map(|_| body.0)?),
+            3 | 4 => Self::FileClosed,
+            15 => Self::FileBegun { seconds },
+            5 | 13 | 14 | 27..=29 | 35 | 41 | 160 | 161 | 163 | 164 => Self::Remark,
+            23..=25 | 30..=32 if is_cut_short => Self::UnreadableRows { table: body.number(6)? },
+            _ if is_cut_short => Self::Unfollowable("an event of over 128 MiB"),
             _ if !is_intact => Self::Unfollowable("an event whose checksum is wrong or absent"),
             33 => {
                 let (_flags, high, low) = (body.number(1)?, body.big_endian(8)?, body.big_endian(8)?);
@@ -96,7 +144,9 @@ impl BinlogEvent {
             2 => {
                 body.bytes(11)?;
                 body.counted(2)?;
-                Self::Statement { schema: body.until_zero()?, text: String::from_utf8_lossy(&body.0).to_lowercase() }
+                let schema = body.until_zero()?;
+                let text = String::from_utf8_lossy(&body.0).to_lowercase();
+                Self::Statement { schema, kind: StatementKind::of(&text), text }
             }
             16 => Self::Commit,
             19 => {
@@ -119,7 +169,8 @@ impl BinlogEvent {
             40 | 165 => Self::Unfollowable("a compressed event"),
             9 | 17 | 18 => Self::Unfollowable("a statement in place of its rows"),
             _ => return Err(Error::unsupported(format!("MySQL sent an unknown event, of type {code}"))),
-        })
+        };
+        Ok((event, EventHeader { seconds, end_offset }))
     }
 }
 

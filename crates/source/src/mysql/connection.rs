@@ -79,6 +79,10 @@ pub(super) struct MysqlConnection {
     /// The packets so far of a message that takes several.
     begun: Vec<u8>,
     pub is_mariadb: bool,
+    /// The log has the rows of every table, so one that is too long need not be an error.
+    pub cuts_long_messages: bool,
+    /// Whether only the beginning of the last message was kept.
+    pub was_cut_short: bool,
 }
 
 impl MysqlConnection {
@@ -89,8 +93,14 @@ impl MysqlConnection {
     }
 
     async fn log_in(address: &OriginAddress) -> Result<Self> {
-        let mut me =
-            Self { socket: OriginSocket::dial(address).await?, sequence: 0, begun: Vec::new(), is_mariadb: false };
+        let mut me = Self {
+            socket: OriginSocket::dial(address).await?,
+            sequence: 0,
+            begun: Vec::new(),
+            is_mariadb: false,
+            cuts_long_messages: false,
+            was_cut_short: false,
+        };
         let mut greeting = me.receive().await?;
         me.is_mariadb = String::from_utf8_lossy(&greeting.until_zero()?).contains("MariaDB");
         let fixed = greeting.bytes(31)?;
@@ -151,9 +161,12 @@ impl MysqlConnection {
         {
             self.sequence = sequence.wrapping_add(1);
             let mut body = received.split_to(4 + length).freeze().slice(4..);
+            self.was_cut_short = self.begun.len() + length > MAX_MESSAGE_BYTES;
             if length == FULL_PACKET_BYTES || !self.begun.is_empty() {
-                self.begun.extend_from_slice(&body);
-                if self.begun.len() > MAX_MESSAGE_BYTES {
+                if self.begun.len() <= MAX_MESSAGE_BYTES {
+                    self.begun.extend_from_slice(&body);
+                }
+                if self.was_cut_short && !self.cuts_long_messages {
                     return Err(too_long());
                 } else if length == FULL_PACKET_BYTES {
                     continue;

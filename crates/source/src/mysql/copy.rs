@@ -7,8 +7,9 @@ use silt_core::catalog::{MirrorState, OriginColumn, OriginTable};
 use silt_core::{ColumnType, Error, Result};
 
 use super::connection::MysqlConnection;
-use super::describe::{describe, executed, identifier, is_of};
+use super::describe::{describe, identifier, is_of};
 use super::gtids::GtidSet;
+use super::server::{ServerState, executed};
 use super::values::{kind, spelled};
 use crate::changes::MirrorRows;
 use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableToCopy};
@@ -23,6 +24,7 @@ fn name_of(table: &OriginTable) -> String {
 pub(super) async fn snapshot(
     run: &SourceRun,
     origin: &mut MysqlConnection,
+    server: ServerState,
 ) -> Result<(GtidSet, RowCopy<MysqlConnection>)> {
     let mut copy = RowCopy::default();
     for (place, name) in run.names().into_iter().enumerate() {
@@ -37,12 +39,14 @@ pub(super) async fn snapshot(
     }
     let bytes: u64 = copy.sizes.iter().map(|size| size.bytes).sum();
     for _ in 0..bytes.div_ceil(RANGE_BYTES).clamp(1, MAX_CONNECTIONS) {
-        let mut reader = MysqlConnection::open(&run.address()?).await?;
+        let mut reader = server.connect(&run.address()?).await?;
         reader.execute("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ").await?;
         copy.connections.push(reader);
     }
     let names = Vec::from_iter(copy.tables.iter().map(|table| name_of(&table.found.table)));
     if !names.is_empty() {
+        // With these, InnoDB locks the tables too, and so waits for a prepared XA transaction that has lost its session.
+        origin.execute("SET autocommit = 0, innodb_table_locks = 1, innodb_lock_wait_timeout = 1").await?;
         origin.execute(&format!("LOCK TABLES {} READ", names.join(" READ, "))).await?;
         for reader in &mut copy.connections {
             reader.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY").await?;
@@ -54,6 +58,7 @@ pub(super) async fn snapshot(
     }
     let gtids = executed(origin).await?;
     origin.execute("UNLOCK TABLES").await?;
+    origin.execute("SET autocommit = 1").await?;
     for TableToCopy { found, .. } in &copy.tables {
         if describe(origin, [found.table.schema.clone(), found.table.name.clone()]).await? != *found {
             return Err(Error::retry(format!("table \"{}\" was changed as its copy began", found.table.name)));

@@ -4,23 +4,11 @@ use silt_core::catalog::{OriginColumn, OriginTable};
 use silt_core::{ColumnType, Result};
 
 use super::connection::MysqlConnection;
-use super::gtids::GtidSet;
+use super::server::{identity, lacks};
 use super::values::kind;
 use crate::address::OriginAddress;
 use crate::postgres::describe::{FoundTable, quoted_name};
 use crate::socket::number;
-
-/// A server that lacks one of these settings has no use for it.
-const SETTINGS: [(&str, &str); 8] = [
-    ("log_bin", "ON"),
-    ("binlog_format", "ROW"),
-    ("binlog_row_image", "FULL"),
-    ("binlog_checksum", "CRC32"),
-    ("gtid_mode", "ON"),
-    ("binlog_row_value_options", ""),
-    ("binlog_transaction_compression", "OFF"),
-    ("log_bin_compress", "OFF"),
-];
 
 pub(super) fn identifier(name: &str) -> String {
     format!("`{}`", name.replace('`', "``"))
@@ -50,57 +38,8 @@ pub(crate) async fn inspect(
         found.push(describe(origin, name).await?);
     }
     let schemas = Vec::from_iter(found.iter().map(|found| found.table.schema.clone()));
-    Ok((identity(origin).await?, lacks(origin, &schemas).await?, found))
-}
-
-pub(super) async fn identity(origin: &mut MysqlConnection) -> Result<String> {
-    let [id] = origin.query_one(if origin.is_mariadb { "SELECT @@server_id" } else { "SELECT @@server_uuid" }).await?;
-    Ok(format!("server {id}"))
-}
-
-pub(super) async fn executed(origin: &mut MysqlConnection) -> Result<GtidSet> {
-    let [set] = origin
-        .query_one(if origin.is_mariadb { "SELECT @@gtid_binlog_pos" } else { "SELECT @@global.gtid_executed" })
-        .await?;
-    GtidSet::parse(&set)
-}
-
-/// What keeps the server's log from having every change to these schemas.
-pub(super) async fn lacks(origin: &mut MysqlConnection, schemas: &[String]) -> Result<Vec<String>> {
-    let names = SETTINGS.map(|(name, _)| literal(name)).join(", ");
-    let found: Vec<[String; 2]> =
-        origin.query(&format!("SHOW GLOBAL VARIABLES WHERE variable_name IN ({names})")).await?;
-    let wrong = SETTINGS.iter().filter(|(name, needed)| found.iter().any(|[it, value]| it == name && value != needed));
-    let mut lacks = Vec::from_iter(
-        wrong.map(|(name, needed)| format!("the server's log cannot be followed: set {name} = '{needed}'")),
-    );
-    let misses_replicated = match origin.is_mariadb {
-        true => "SELECT @@gtid_slave_pos <> '' AND NOT @@log_slave_updates",
-        false => "SELECT NOT @@log_slave_updates",
-    };
-    if origin.query_one(misses_replicated).await? == ["1"] {
-        lacks.push("the server's log may lack what it replicates: set log_slave_updates = ON".into());
-    }
-    if origin.query_one("SELECT @@lower_case_table_names").await? == ["2"] {
-        lacks.push(
-            "the server's log may spell names otherwise than its catalog: lower_case_table_names = 2 is not supported"
-                .into(),
-        );
-    }
-    let status: Vec<[String; 4]> = match origin.query("SHOW MASTER STATUS").await {
-        Err(_) if !origin.is_mariadb => origin.query("SHOW BINARY LOG STATUS").await?,
-        status => status?,
-    };
-    for [_, _, only, ignored] in status {
-        let lists = |list: &str, schema: &str| list.split(',').any(|listed| listed == schema);
-        let left_out =
-            schemas.iter().find(|schema| lists(&ignored, schema) || !(only.is_empty() || lists(&only, schema)));
-        lacks
-            .extend(left_out.map(|schema| {
-                format!("the server's log leaves out {schema}: change binlog_do_db or binlog_ignore_db")
-            }));
-    }
-    Ok(lacks)
+    let lacks = lacks(origin, &schemas).await?.into_iter().map(|lack| lack.text).collect();
+    Ok((identity(origin).await?, lacks, found))
 }
 
 pub(super) async fn describe(origin: &mut MysqlConnection, [schema, name]: [String; 2]) -> Result<FoundTable> {

@@ -4,83 +4,44 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use silt_core::catalog::{MirrorState, OriginTable, SourceSlot, SourceState};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use silt_core::catalog::MirrorState;
 use silt_core::{Result, UnixMillis};
 use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
 use tokio::time::{Instant, sleep_until};
 
-use super::binlog::{self, BinlogEvent};
-use super::connection::{MysqlConnection, is_gap};
-use super::copy::snapshot;
-use super::describe::{executed, identity, lacks};
+use super::binlog::{self, BinlogEvent, LogStart};
+use super::connection::{MysqlConnection, MysqlPacket};
+use super::describe::describe;
 use super::gtids::GtidSet;
+use super::statement::{StatementKind, may_concern};
+use super::trail::LogTrail;
 use super::values::LoggedType;
+use super::watch::{LogEnd, watch};
+use super::witness::Witness;
 use crate::apply::ChangeApplier;
 use crate::changes::SentChange;
-use crate::install::install;
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
 
 /// How often the position of idle tables is committed, so that the server's old logs are not needed.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Copies the tables that need it, or else follows them all until one does.
-pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
-    let mut origin = MysqlConnection::open(&run.address()?).await?;
-    let lacks = lacks(&mut origin, &Vec::from_iter(run.names().into_iter().map(|[schema, _]| schema))).await?;
-    if !lacks.is_empty() {
-        return Err(cannot_follow(lacks.join("; ")).into());
-    }
-    let is_same_server = identity(&mut origin).await? == run.source.server.identity;
-    if run.source.slot.is_some() && !executed(&mut origin).await?.covers(&known_gtids(run)?) {
-        return Ok(copy_all(run, is_same_server, "the server lacks some of its transactions").await?);
-    }
-    let outcome = if run.source.needs_copy() {
-        let (goal, rows) = snapshot(run, &mut origin).await?;
-        let name = run.source.slot.as_ref().map_or_else(|| run.slots().own(), |slot| slot.name.clone());
-        let slot = SourceSlot { name, timeline: goal.text() };
-        install(run, rows, slot, goal.position(), |run| catch_up(run, goal).boxed()).boxed().await
-    } else {
-        run.report(SourceState::Running, None).await?;
-        follow(run, origin, None).boxed().await.map(drop)
-    };
-    match outcome {
-        Err(SourceSetback::Error(error)) if is_gap(&error) => Ok(copy_all(run, is_same_server, &error.message).await?),
-        outcome => outcome,
-    }
-}
-
-/// After a failover, another server can be followed on. One that cannot may have nothing to do with this source.
-async fn copy_all(run: &mut SourceRun, is_same_server: bool, why: &str) -> Result<()> {
-    if is_same_server {
-        return run.abandon_slot(why).await;
-    }
-    Err(cannot_follow(format!(
-        "its URL leads to another server ({why}): if that is meant, give it again by ALTER SOURCE … CONNECTION"
-    )))
-}
-
-fn known_gtids(run: &SourceRun) -> Result<GtidSet> {
+pub(super) fn known_gtids(run: &SourceRun) -> Result<GtidSet> {
     Ok(GtidSet::parse(run.source.slot.as_ref().map_or("", |slot| &slot.timeline))?.advanced_to(run.position))
 }
 
-async fn catch_up(run: &mut SourceRun, goal: GtidSet) -> Result<Transaction, SourceSetback> {
-    if run.source.tables.iter().all(|table| table.state != MirrorState::Following) || known_gtids(run)?.covers(&goal) {
-        return Ok(run.begin().await?);
-    }
-    let origin = MysqlConnection::open(&run.address()?).await?;
-    follow(run, origin, Some(goal)).await
-}
-
-async fn follow(
+/// The server must have shown the witness. With a goal, it returns the open transaction that has the last changes up to there.
+pub(super) async fn follow(
     run: &mut SourceRun,
     mut origin: MysqlConnection,
+    witness: Witness,
     goal: Option<GtidSet>,
 ) -> Result<Transaction, SourceSetback> {
     let received = known_gtids(run)?;
-    binlog::request(&mut origin, &received, run.node.manager.resources().host.random.next_u64() as u32 | 1 << 31)
-        .await?;
+    let ends = watch(run.clone(), witness.server.connect(&run.address()?).await?, witness.server);
+    binlog::request(run, &mut origin, LogStart::After(&received)).await?;
     let followed = run.source.tables.iter().enumerate().filter(|(_, table)| table.state == MirrorState::Following);
     let mut follower = BinlogFollower {
         places: followed
@@ -92,18 +53,14 @@ async fn follow(
         received,
         received_at: None,
         has_new_origin: false,
-        stage: TransactionStage::Between,
+        widths: BTreeMap::new(),
+        trail: LogTrail::at(witness.place, witness.last.clone()),
+        witness,
+        ends,
+        awaited_end: None,
     };
     let outcome = follower.reach(&mut origin, goal.as_ref()).await;
     follower.applier.conclude(outcome).await
-}
-
-#[derive(PartialEq)]
-enum TransactionStage {
-    Between,
-    /// It ends with its first statement, unless that is `BEGIN`.
-    Announced,
-    Open,
 }
 
 struct BinlogFollower<'a> {
@@ -119,7 +76,13 @@ struct BinlogFollower<'a> {
     received_at: Option<UnixMillis>,
     /// Whether the next commit must put the set in the catalog.
     has_new_origin: bool,
-    stage: TransactionStage,
+    /// For tables that the server was found to have given hidden columns, how many they have in all.
+    widths: BTreeMap<usize, usize>,
+    trail: LogTrail,
+    /// That of the last commit.
+    witness: Witness,
+    ends: BoxStream<'static, Result<LogEnd>>,
+    awaited_end: Option<LogEnd>,
 }
 
 impl BinlogFollower<'_> {
@@ -131,10 +94,8 @@ impl BinlogFollower<'_> {
         let mut is_due = false;
         loop {
             while let Some(packet) = origin.take_arrived()? {
-                self.take(BinlogEvent::read(packet)?).await?;
-                if let Some(goal) =
-                    goal.filter(|goal| self.stage == TransactionStage::Between && self.received.covers(goal))
-                {
+                self.take(packet, origin.was_cut_short).await?;
+                if let Some(goal) = goal.filter(|goal| self.trail.is_between() && self.received.covers(goal)) {
                     if !goal.covers(&self.received) {
                         return Err(self.all_stale("transactions in another order than their commits"));
                     }
@@ -144,11 +105,14 @@ impl BinlogFollower<'_> {
                     is_due = false;
                 }
             }
-            let interval =
-                if self.applier.has_open() { self.applier.run.node.commit_interval() } else { IDLE_INTERVAL };
+            self.note_if_current();
+            // The file before may be purged at any time.
+            let has_new_file = self.has_new_file();
+            let is_urgent = self.applier.has_open() || has_new_file;
+            let interval = if is_urgent { self.applier.run.node.commit_interval() } else { IDLE_INTERVAL };
             let next_commit = self.applier.last_commit + interval;
-            let is_waiting =
-                self.received.position() > self.applier.run.position && !self.applier.is_committing() && !self.is_held;
+            let has_moved = has_new_file || self.received.position() > self.applier.run.position;
+            let is_waiting = has_moved && !self.applier.is_committing() && !self.is_held;
             is_due = is_waiting && next_commit <= Instant::now();
             if is_due && self.commit().await? {
                 is_due = false;
@@ -157,20 +121,40 @@ impl BinlogFollower<'_> {
             tokio::select! {
                 biased;
                 outcome = self.applier.settle(), if self.applier.is_committing() => outcome?,
+                Some(end) = self.ends.next() => {
+                    self.awaited_end.get_or_insert(end?);
+                }
                 outcome = origin.socket.fill() => outcome?,
                 () = sleep_until(next_commit), if is_waiting && !is_due => {}
             }
         }
     }
 
+    fn has_new_file(&self) -> bool {
+        self.trail.place.file != self.witness.place.file
+    }
+
+    fn note_if_current(&mut self) {
+        let is_all_committed = self.trail.is_between() && !self.applier.has_open() && !self.applier.is_committing();
+        if is_all_committed
+            && !self.is_held
+            && let Some(end) = self.awaited_end.take_if(|end| self.received.covers(&end.gtids))
+        {
+            self.applier.run.note_current(Some(end.at));
+        }
+    }
+
     /// Returns whether it could.
     async fn commit(&mut self) -> Result<bool> {
-        if self.is_held || self.stage != TransactionStage::Between {
+        if self.is_held || !self.trail.is_between() {
             return Ok(false);
         }
-        if std::mem::take(&mut self.has_new_origin) {
+        if std::mem::take(&mut self.has_new_origin) || self.has_new_file() {
             self.applier.add_event(SourceEvent::Timeline(self.received.text())).boxed().await?;
         }
+        self.witness.place = self.trail.place;
+        self.witness.last.clone_from(&self.trail.last);
+        self.applier.set_offsets(self.witness.numbers()).await?;
         self.applier.commit(self.received.position(), self.received_at).boxed().await.map(|()| true)
     }
 
@@ -178,37 +162,40 @@ impl BinlogFollower<'_> {
         stale(self.places.values().copied().collect(), what)
     }
 
-    async fn take(&mut self, event: BinlogEvent) -> Result<(), SourceSetback> {
+    async fn take(&mut self, packet: MysqlPacket, is_cut_short: bool) -> Result<(), SourceSetback> {
+        let (event, header) = BinlogEvent::read(packet, is_cut_short)?;
+        let was_between = self.trail.is_between();
+        self.trail.pass(&event, header)?;
         match event {
-            BinlogEvent::Heartbeat if !self.applier.has_open() && !self.applier.is_committing() && !self.is_held => {
-                self.applier.run.note_current(Some(self.applier.run.now()));
-            }
-            BinlogEvent::Begin { gtid, is_open, at } => {
-                let added = self.received.add(gtid).filter(|_| self.stage == TransactionStage::Between);
+            BinlogEvent::Begin { gtid, at, .. } => {
+                if !self.witness.server.logs_replicated && self.received.has_gap_before(&gtid) {
+                    return Err(self.all_stale("a gap in its GTIDs"));
+                }
+                let added = self.received.add(gtid).filter(|_| was_between);
                 self.has_new_origin |= added.ok_or_else(|| self.all_stale("a transaction that is out of order"))?;
-                self.stage = if is_open { TransactionStage::Open } else { TransactionStage::Announced };
                 self.received_at = Some(at);
                 self.mapped.clear();
             }
-            BinlogEvent::Statement { schema, text } => self.take_statement(&schema, &text)?,
+            BinlogEvent::Statement { schema, text, kind } => self.take_statement(&schema, &text, kind)?,
             BinlogEvent::Prepared if !self.mapped.is_empty() => {
                 return Err(cannot_follow(
                     "one of its tables was written by an XA transaction, which is not supported",
                 )
                 .into());
             }
-            BinlogEvent::Commit | BinlogEvent::Prepared => self.stage = TransactionStage::Between,
             BinlogEvent::Table { id, schema, name, types } => {
                 if let Some(&place) = self.places.get(&[schema, name]) {
-                    self.mapped.insert(id, (place, binlog::column_types(types)?));
+                    let types = binlog::column_types(types)?;
+                    if !self.has_known_columns(place, &types).await? {
+                        return Err(stale(vec![place], "rows with other columns than their table had"));
+                    }
+                    self.mapped.insert(id, (place, types));
                 }
             }
             BinlogEvent::Rows { table, has_old, has_new, mut rows } => {
                 let Some((place, types)) = self.mapped.get(&table) else { return Ok(()) };
                 let origin = self.applier.run.source.tables[*place].origin.clone();
-                if !binlog::has_whole_rows(&mut rows, usize::from(has_old) + usize::from(has_new))?
-                    || types.len() < origin.columns.len()
-                {
+                if !binlog::has_whole_rows(&mut rows, usize::from(has_old) + usize::from(has_new))? {
                     return Err(stale(vec![*place], "rows that lack some of their columns"));
                 }
                 while !rows.0.is_empty() {
@@ -220,61 +207,44 @@ impl BinlogFollower<'_> {
                 }
             }
             BinlogEvent::UnreadableRows { table } if let Some((place, _)) = self.mapped.get(&table) => {
-                return Err(stale(vec![*place], "rows that are compressed or partial"));
+                return Err(stale(vec![*place], "rows that are compressed, partial or of over 128 MiB"));
             }
             BinlogEvent::Unfollowable(what) => return Err(self.all_stale(what)),
-            BinlogEvent::Heartbeat | BinlogEvent::UnreadableRows { .. } | BinlogEvent::Remark => {}
+            _ => {}
         }
         Ok(())
     }
 
-    /// The text is in lower case.
-    fn take_statement(&mut self, schema: &[u8], text: &str) -> Result<(), SourceSetback> {
-        let mut rest = text.trim_start();
-        while let Some((_, after)) = rest.split_once(if rest.starts_with("/*") { "*/" } else { "\n" })
-            && ["/* ", "-- ", "#"].iter().any(|opening| rest.starts_with(opening))
-        {
-            rest = after.trim_start();
+    /// DDL that was kept from the log must not spoil the rows after it.
+    async fn has_known_columns(&mut self, place: usize, types: &[LoggedType]) -> Result<bool> {
+        let known = &self.applier.run.source.tables[place].origin;
+        if types.len() < known.columns.len() || !types.iter().zip(&known.columns).all(|(ty, column)| ty.suits(column)) {
+            return Ok(false);
         }
-        let words = Vec::from_iter(
-            rest.split(|letter: char| !letter.is_ascii_alphabetic()).filter(|word| !word.is_empty()).take(2),
-        );
-        let mut is_open = self.stage == TransactionStage::Open;
-        match words[..] {
-            ["begin"] | ["xa", "start"] => is_open = true,
-            ["commit"] => is_open = false,
-            ["create" | "drop", "index"] | ["set", "password" | "default"] => {}
-            ["savepoint" | "xa" | "grant" | "revoke" | "flush" | "analyze" | "optimize", ..] => {}
-            ["create" | "alter" | "drop" | "rename" | "truncate" | "repair", ..] => {
+        if types.len() == known.columns.len() || self.widths.insert(place, types.len()) == Some(types.len()) {
+            return Ok(true);
+        }
+        let mut origin = self.witness.server.connect(&self.applier.run.address()?).boxed().await?;
+        let found = describe(&mut origin, [known.schema.clone(), known.name.clone()]).boxed().await?;
+        Ok(found.table.columns == known.columns)
+    }
+
+    fn take_statement(&self, schema: &[u8], text: &str, kind: StatementKind) -> Result<(), SourceSetback> {
+        match kind {
+            StatementKind::Begin | StatementKind::Commit | StatementKind::Harmless => Ok(()),
+            StatementKind::Rollback | StatementKind::Other => Err(self.all_stale("a statement in place of its rows")),
+            StatementKind::Ddl => {
                 let tables = &self.applier.run.source.tables;
                 let places = Vec::from_iter(
                     self.places.values().copied().filter(|&it| may_concern(text, schema, &tables[it].origin)),
                 );
-                if let Some(&first) = places.first() {
-                    return Err(stale(
-                        places,
-                        &format!("DDL that may concern table \"{}\"", tables[first].origin.name),
-                    ));
-                }
+                let Some(&first) = places.first() else { return Ok(()) };
+                Err(stale(places, &format!("DDL that may concern table \"{}\"", tables[first].origin.name)))
             }
-            _ => return Err(self.all_stale("a statement in place of its rows")),
         }
-        self.stage = if is_open { TransactionStage::Open } else { TransactionStage::Between };
-        Ok(())
     }
 }
 
 fn stale(places: Vec<usize>, what: &str) -> SourceSetback {
     SourceSetback::Stale(StaleTables { places, why: format!("the server's log has {what}") })
-}
-
-/// It errs towards yes. A name that quoting or an encoding could respell is taken to be there.
-fn may_concern(text: &str, current_schema: &[u8], table: &OriginTable) -> bool {
-    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || letter == '_';
-    let has = |name: &str| {
-        !name.chars().all(is_plain)
-            || text.split(|letter| !is_plain(letter)).any(|word| word.eq_ignore_ascii_case(name))
-    };
-    let is_in_schema = current_schema == table.schema.as_bytes() || has(&table.schema);
-    (is_in_schema && has(&table.name)) || (has(&table.schema) && (has("database") || has("schema")))
 }

@@ -14,7 +14,7 @@ use silt_core::{Error, Result};
 use crate::socket::{malformed, number};
 
 /// Every transaction of one origin, up to the last.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Gtid {
     /// A server's UUID in MySQL, and a domain in MariaDB.
     pub origin: u128,
@@ -59,6 +59,21 @@ impl GtidSet {
         self
     }
 
+    /// The last transaction of each origin.
+    pub fn lasts(&self) -> &[Gtid] {
+        &self.0
+    }
+
+    /// The set in which this is the next transaction of its origin.
+    pub fn before(&self, gtid: &Gtid) -> Self {
+        let others = self.0.iter().filter(|own| own.origin != gtid.origin).cloned();
+        Self(others.chain((gtid.last > 1).then(|| Gtid { last: gtid.last - 1, ..*gtid })).collect())
+    }
+
+    pub fn has_gap_before(&self, gtid: &Gtid) -> bool {
+        gtid.last > 1 && !self.has(&Gtid { last: gtid.last - 1, ..*gtid })
+    }
+
     pub fn has(&self, gtid: &Gtid) -> bool {
         self.0.iter().any(|own| own.origin == gtid.origin && own.last >= gtid.last)
     }
@@ -69,9 +84,7 @@ impl GtidSet {
 
     /// Returns whether the origin has changed, or `None` if the transaction is out of order. Only MariaDB may skip numbers.
     pub fn add(&mut self, gtid: Gtid) -> Option<bool> {
-        if self.has(&gtid)
-            || (gtid.server.is_none() && gtid.last > 1 && !self.has(&Gtid { last: gtid.last - 1, ..gtid }))
-        {
+        if self.has(&gtid) || (gtid.server.is_none() && self.has_gap_before(&gtid)) {
             return None;
         }
         let has_changed = self.0.first().is_none_or(|first| (first.origin, first.server) != (gtid.origin, gtid.server));

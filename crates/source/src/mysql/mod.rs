@@ -10,7 +10,13 @@ mod describe;
 mod follow;
 mod gtids;
 mod json;
+mod mirror;
+mod server;
+mod statement;
+mod trail;
 mod values;
+mod watch;
+mod witness;
 
 pub(crate) use self::describe::inspect;
-pub(crate) use self::follow::mirror;
+pub(crate) use self::mirror::mirror;

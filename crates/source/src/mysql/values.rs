@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 
 use bytes::Bytes;
 use chrono::DateTime;
-use silt_core::Result;
-use silt_core::catalog::OriginTable;
+use silt_core::catalog::{OriginColumn, OriginTable};
+use silt_core::{ColumnType, Result};
 use silt_sql::types::output;
 
 use super::connection::MysqlPacket;
@@ -84,6 +84,34 @@ impl LoggedType {
             4 | 5 | 17..=19 | 242 | Self::JSON | 249..=252 | 255 => 1,
             15 | 16 | 246..=248 | 253 | 254 => 2,
             _ => 0,
+        }
+    }
+
+    /// Whether a column that was described so can have this type.
+    pub fn suits(self, column: &OriginColumn) -> bool {
+        use ColumnType::*;
+        let Self(code, [first, second]) = self;
+        let is_string = matches!(code, 15 | 249..=253 | 255) || (code == 254 && !matches!(first, 247 | 248));
+        match (column.type_oid, column.held_as) {
+            (kind::BITS, _) => code == 16,
+            (kind::ENUM, _) => [code, first] == [254, 247],
+            (kind::SET, _) => [code, first] == [254, 248],
+            (kind::UNSIGNED, SmallInt) => matches!(code, 1 | 13),
+            (kind::UNSIGNED, Int) => matches!(code, 2 | 9),
+            (kind::UNSIGNED, BigInt) => code == 3,
+            (kind::UNSIGNED, _) | (_, BigInt) => code == 8,
+            (_, SmallInt) => matches!(code, 1 | 2 | 13),
+            (_, Int) => matches!(code, 3 | 9),
+            (_, Numeric { precision, scale }) => [code, first, second] == [246, precision, scale],
+            (_, AnyNumeric) => code == 246,
+            (_, Real) => code == 4,
+            (_, Double) => code == 5,
+            (_, Date) => code == 10,
+            (_, TimestampTz) => code == 17,
+            (_, Timestamp) => code == 18,
+            (_, Interval) => code == 19,
+            (_, Jsonb) => code == Self::JSON,
+            _ => is_string,
         }
     }
 

@@ -219,7 +219,7 @@ async fn alter(
         SourceAction::Resume => SourceAlteration::Resume,
         SourceAction::DropTable(table) => SourceAlteration::DropTable(mirror_of(catalog, source, &table)?),
         SourceAction::Recopy(table) => SourceAlteration::Recopy(mirror_of(catalog, source, &table)?),
-        SourceAction::Connect(url) => SourceAlteration::Connect(reconnect(workspace, source.kind(), &url).await?),
+        SourceAction::Connect(url) => SourceAlteration::Connect(reconnect(workspace, source, &url).await?),
     };
     let notice = match &alteration {
         SourceAlteration::Connect(server)

@@ -1,0 +1,142 @@
+//! What a source does on connecting: it checks the server's settings and history, and then copies or follows.
+
+use futures::FutureExt;
+use silt_core::catalog::{MirrorState, SourceSlot, SourceState};
+use silt_core::{Error, Result};
+use silt_log::ddl::SourceEvent;
+use silt_txn::Transaction;
+
+use super::connection::{MysqlConnection, is_gap};
+use super::copy::snapshot;
+use super::follow::{follow, known_gtids};
+use super::gtids::GtidSet;
+use super::server::{Omitted, ServerState, executed, identity, lacks};
+use super::witness::{History, LogProbe, Witness, connection_fingerprint};
+use crate::install::install;
+use crate::run::{SourceRun, SourceSetback, cannot_follow};
+
+/// Copies the tables that need it, or else follows them all until one does.
+pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
+    let mut origin = MysqlConnection::open(&run.address()?).await?;
+    let server = ServerState::read(&mut origin).await?;
+    check_settings(run, &mut origin).boxed().await?;
+    if run.source.slot.is_none() {
+        return copy(run, origin, server, None).boxed().await;
+    }
+    let known = Witness::from_numbers(run.committed_witness().await?);
+    let is_meant = match &known {
+        Some(known) => {
+            known.server.installation == server.installation
+                || known.connection != connection_fingerprint(&run.source.server)
+        }
+        None => identity(&mut origin).await? == run.source.server.identity,
+    };
+    let witness = match history(run, &mut origin, server, &known_gtids(run)?, known.as_ref()).boxed().await? {
+        History::Proved(witness) => witness,
+        History::Doubted(why) if !is_meant => return Err(another_server(why).into()),
+        History::Doubted(why) if known.as_ref().is_some_and(|known| known.server.life != server.life) => {
+            return Ok(run.forget_position(why).await?);
+        }
+        History::Doubted(why) => return Ok(run.abandon_slot(why).await?),
+    };
+    if known.as_ref() != Some(&witness) {
+        let mut transaction = run.begin().await?;
+        run.add_event(&mut transaction, SourceEvent::Timeline(known_gtids(run)?.text())).await?;
+        transaction.workspace().offsets = witness.numbers();
+        run.commit_ddl(transaction, run.position).await?;
+    }
+    let outcome = if run.source.needs_copy() {
+        copy(run, origin, server, Some(witness)).boxed().await
+    } else {
+        run.report(SourceState::Running, None).await?;
+        follow(run, origin, witness, None).boxed().await.map(drop)
+    };
+    match outcome {
+        Err(SourceSetback::Error(error)) if is_gap(&error) => {
+            // If the log was reset under its reader, the next connection is to judge that.
+            server.connect(&run.address()?).await?;
+            Ok(run.abandon_slot(&error.message).await?)
+        }
+        outcome => outcome,
+    }
+}
+
+async fn check_settings(run: &mut SourceRun, origin: &mut MysqlConnection) -> Result<()> {
+    let lacks = lacks(origin, &Vec::from_iter(run.names().into_iter().map(|[schema, _]| schema))).await?;
+    if lacks.is_empty() {
+        return Ok(());
+    }
+    // Once the setting is put right, nothing will show what the log has missed.
+    if lacks.iter().any(|lack| lack.omitted != Omitted::Nothing) && follows_any(run) {
+        run.note(SourceEvent::Stale((0..run.source.tables.len()).collect())).await?;
+    }
+    let text = Vec::from_iter(lacks.iter().map(|lack| &*lack.text)).join("; ");
+    Err(if lacks.iter().all(|lack| lack.omitted == Omitted::Ddl) { Error::retry(text) } else { cannot_follow(text) })
+}
+
+fn follows_any(run: &SourceRun) -> bool {
+    run.source.tables.iter().any(|table| table.state == MirrorState::Following)
+}
+
+/// A position that has no witness yet is taken on trust, if the server's log reaches it.
+async fn history(
+    run: &SourceRun,
+    origin: &mut MysqlConnection,
+    server: ServerState,
+    position: &GtidSet,
+    known: Option<&Witness>,
+) -> Result<History> {
+    // MySQL sends a transaction before it counts it as executed.
+    let may_be_ahead = !origin.is_mariadb && known.is_some_and(|known| known.server.life == server.life);
+    if !executed(origin).await?.covers(position) && !may_be_ahead {
+        return Ok(History::Doubted("the server lacks some of its transactions"));
+    }
+    let probe = LogProbe { run, server };
+    match known {
+        Some(known) => probe.prove(origin, position, known).await,
+        None if probe.can_follow(position).await? => probe.witness(origin, position).await.map(History::Proved),
+        None => Ok(History::Doubted("the server's log does not go on from the source's position")),
+    }
+}
+
+/// A server that the user has not named, and which lacks the history, may have nothing to do with this source.
+fn another_server(why: &str) -> Error {
+    cannot_follow(format!(
+        "its URL leads to another server ({why}): if that is meant, give it again by ALTER SOURCE … CONNECTION"
+    ))
+}
+
+/// The source's position has the witness `proved`, unless it has no position.
+async fn copy(
+    run: &mut SourceRun,
+    mut origin: MysqlConnection,
+    server: ServerState,
+    proved: Option<Witness>,
+) -> Result<(), SourceSetback> {
+    let (goal, rows) = snapshot(run, &mut origin, server).await?;
+    let at_goal = LogProbe { run, server }.witness(&mut origin, &goal).await?;
+    let name = run.source.slot.as_ref().map_or_else(|| run.slots().own(), |slot| slot.name.clone());
+    let slot = SourceSlot { name, timeline: goal.text() };
+    install(run, rows, slot, goal.position(), |run| catch_up(run, proved, goal, at_goal).boxed()).boxed().await
+}
+
+async fn catch_up(
+    run: &mut SourceRun,
+    proved: Option<Witness>,
+    goal: GtidSet,
+    at_goal: Witness,
+) -> Result<Transaction, SourceSetback> {
+    let mut transaction = match proved {
+        Some(proved) if follows_any(run) && !known_gtids(run)?.covers(&goal) => {
+            let mut origin = MysqlConnection::open(&run.address()?).await?;
+            let server = ServerState::read(&mut origin).await?;
+            if let History::Doubted(why) = history(run, &mut origin, server, &goal, Some(&at_goal)).boxed().await? {
+                return Err(Error::retry(why).into());
+            }
+            follow(run, origin, Witness { server, ..proved }, Some(goal)).await?
+        }
+        _ => run.begin().await?,
+    };
+    transaction.workspace().offsets = at_goal.numbers();
+    Ok(transaction)
+}

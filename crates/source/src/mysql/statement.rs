@@ -1,0 +1,141 @@
+//! What a statement in the log may have done. Only those that are known to leave rows, columns and keys alone are passed over.
+//!
+//! Every text here is in lower case.
+
+use silt_core::catalog::OriginTable;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum StatementKind {
+    Begin,
+    Commit,
+    /// It undoes rows that the log has given.
+    Rollback,
+    Harmless,
+    /// It may have changed the tables that it names.
+    Ddl,
+    /// Through a trigger or a function, it may have changed any table.
+    Other,
+}
+
+impl StatementKind {
+    pub fn of(text: &str) -> Self {
+        let mut words = Keywords { rest: text, has_met_condition: false };
+        let first = Vec::from_iter(words.by_ref().take(2));
+        let kind = match first[..] {
+            ["begin"] | ["xa", "start"] => Self::Begin,
+            ["commit"] => Self::Commit,
+            ["rollback"] => Self::Rollback,
+            ["drop", "index"] if mentions(text, "primary") => Self::Ddl,
+            ["create" | "drop", "index"]
+            | ["set", "password" | "default"]
+            | ["analyze" | "optimize", "table" | "tables"]
+            | ["savepoint" | "xa" | "grant" | "revoke" | "flush", ..] => Self::Harmless,
+            ["create", _] if fills_a_table(text) => Self::Other,
+            ["create" | "alter" | "drop" | "rename" | "truncate" | "repair", ..] => Self::Ddl,
+            _ => Self::Other,
+        };
+        if kind == Self::Harmless && words.has_met_condition { Self::Ddl } else { kind }
+    }
+}
+
+/// Where rows are logged, `CREATE TABLE … SELECT` comes without its query.
+fn fills_a_table(text: &str) -> bool {
+    let words = Keywords { rest: text, has_met_condition: false };
+    let mut words = words.skip_while(|word| matches!(*word, "create" | "or" | "replace" | "temporary"));
+    words.next() == Some("table") && words.any(|word| word == "select")
+}
+
+/// The words that are outside comments and quotes.
+struct Keywords<'a> {
+    rest: &'a str,
+    /// Whether it has entered a comment such as `/*!80000 … */`, which only some servers run.
+    has_met_condition: bool,
+}
+
+impl<'a> Iterator for Keywords<'a> {
+    type Item = &'a str;
+
+    fn next(&mut self) -> Option<&'a str> {
+        let after = |text: &'a str, end: &str| text.split_once(end).map_or("", |(_, after)| after);
+        let is_in_word = |letter: char| is_plain(letter) || letter == '$' || !letter.is_ascii();
+        loop {
+            let text = self.rest;
+            let first = text.chars().next()?;
+            self.rest = if is_in_word(first) {
+                self.rest = text.trim_start_matches(is_in_word);
+                return Some(&text[..text.len() - self.rest.len()]);
+            } else if let Some(inside) = text.strip_prefix("/*!").or(text.strip_prefix("/*m!")) {
+                self.has_met_condition = true;
+                inside.trim_start_matches(|letter: char| letter.is_ascii_digit())
+            } else if let Some(inside) = text.strip_prefix("/*") {
+                after(inside, "*/")
+            } else if first == '#' || text.strip_prefix("--").is_some_and(|it| it.starts_with(|next| next <= ' ')) {
+                after(text, "\n")
+            } else if matches!(first, '\'' | '"' | '`') {
+                after_quote(&text[1..], first)
+            } else {
+                &text[1..]
+            };
+        }
+    }
+}
+
+fn after_quote(inside: &str, quote: char) -> &str {
+    let mut letters = inside.chars();
+    while let Some(letter) = letters.next().filter(|&letter| letter != quote) {
+        if letter == '\\' && quote != '`' {
+            letters.next();
+        }
+    }
+    letters.as_str()
+}
+
+fn is_plain(letter: char) -> bool {
+    letter.is_ascii_alphanumeric() || letter == '_'
+}
+
+/// It errs towards yes. Comments count, and a name that quoting or an encoding could respell is taken to be there.
+fn mentions(text: &str, name: &str) -> bool {
+    // A conditional comment's version needs no space after it.
+    let is_name = |word: &str| {
+        let (version, rest) = word.split_at(word.len().saturating_sub(name.len()));
+        rest.eq_ignore_ascii_case(name)
+            && matches!(version.len(), 0 | 5 | 6)
+            && version.bytes().all(|byte| byte.is_ascii_digit())
+    };
+    !name.chars().all(is_plain) || text.split(|letter| !is_plain(letter)).any(is_name)
+}
+
+pub(super) fn may_concern(text: &str, current_schema: &[u8], table: &OriginTable) -> bool {
+    let has = |name: &str| mentions(text, name);
+    let is_in_schema = current_schema == table.schema.as_bytes() || has(&table.schema);
+    (is_in_schema && has(&table.name)) || (has(&table.schema) && (has("database") || has("schema")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::StatementKind::*;
+    use super::*;
+
+    #[test]
+    fn a_statement_is_known_by_its_own_words() {
+        for (text, kind) in [
+            ("/*\n * optimize table t\n */ alter table t add x int", Ddl),
+            ("--\tgrant\n#flush\n/*/ xa */truncate t", Ddl),
+            ("drop /*index*/ table t", Ddl),
+            ("/*m! flush logs */ truncate t", Ddl),
+            ("/*!40000 alter table t disable keys */", Ddl),
+            ("drop index `primary` on t", Ddl),
+            ("/*alter*/ drop index by_n on t", Harmless),
+            ("analyze table t", Harmless),
+            ("analyze update t set n = 1", Other),
+            ("create temporary table u select f()", Other),
+            ("create table u (`select` int comment 'don\\'t select')", Ddl),
+            ("create view v as select 1", Ddl),
+            ("rollback to `a`", Other),
+        ] {
+            assert_eq!(StatementKind::of(text), kind, "{text}");
+        }
+        assert!(mentions("truncate /*!50000t*/", "t") && !mentions("truncate at", "t"));
+    }
+}
