@@ -24,6 +24,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Copies that mend](copies-that-mend.md): hidden tables, what DDL may have done, and where a password is kept
 - [Proving a mirror](proving-a-mirror.md): a witness for PostgreSQL's history, and a look before every commit
 - [Replacing a shard](replacing-a-shard.md): an alias for its new rows, and who clears up
+- [Proving a mirror of MySQL](proving-a-mysql-mirror.md): a witness with nothing written in the server, and a copy that locks one table at a time
 - [Following MySQL](following-mysql.md): GTIDs in one number, and DDL that is not parsed
 - [Following Kafka](following-kafka.md): offsets in the log, and what partitions and repeats do to large values
 - [Ordering Kafka's records](ordering-kafka.md): a merge, marks and recent keys

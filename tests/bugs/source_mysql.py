@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import SILT, Cluster, case, happens, outcome, until
 from sources import PASSWORD, SPELLED, copied, refusal, rows, state
@@ -255,3 +256,29 @@ def transfers_stay_whole_through_copies_and_crashes():
         torn = [found for found in seen if found[0] != found[1]]
         assert not torn, f"{len(torn)} of {len(seen)} snapshots are torn: {torn[:3]}"
         origin.expect_mirror(client, "history", "(SELECT id, balance, length(filler) FROM accounts) v")
+
+
+@case
+def copies_among_busy_writers_are_exact_and_fail_none_of_them():
+    """A query and the log spell each column of the key differently. Every write moves a row, so one that a copy got wrong would stay."""
+    with Mysql() as origin, Cluster() as cluster, ThreadPoolExecutor() as pool:
+        origin.ask("""CREATE TABLE t (writer int(4) zerofill, n float, day datetime DEFAULT '2020-01-01', PRIMARY KEY (writer, n, day));
+            INSERT INTO t (writer, n) VALUES (0, 0.1), (1, 0.1), (2, 0.1), (3, 0.1); CREATE TABLE u LIKE t; INSERT INTO u SELECT * FROM t""")
+        stop, client = threading.Event(), cluster.connect()
+
+        def write(writer):
+            moves = [f"UPDATE {table} SET n = n + 1 WHERE writer + 0 = {writer};" for table in ("tu", "ut")[writer % 2]]
+            while not stop.is_set():
+                origin.ask("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED;" + f"BEGIN; {'DO sleep(0.002);'.join(moves)} COMMIT; DO sleep(0.005);" * 50)
+
+        writers = [pool.submit(write, writer) for writer in range(4)]
+        try:
+            client.execute(f"CREATE SOURCE s FROM MYSQL '{URL}' FOR ALL TABLES")
+            for copies in range(1, 11):
+                until(lambda copies=copies: copied(client) >= 8 * copies and state(client) == ("following", None))
+                of_t, of_u = outcome(client, "SELECT count(*), sum(n::int) FROM t UNION ALL SELECT count(*), sum(n::int) FROM u")
+                assert of_t == of_u and of_t[0] == 4, f"copy {copies} left {of_t} and {of_u}"
+                client.execute("ALTER SOURCE s RECOPY TABLE t; ALTER SOURCE s RECOPY TABLE u")
+        finally:
+            stop.set()
+        assert not any(failures := [writer.exception() for writer in writers]), f"the writers got {failures}"

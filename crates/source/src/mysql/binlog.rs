@@ -9,6 +9,7 @@ use super::gtids::{Gtid, GtidSet};
 use super::json;
 use super::statement::StatementKind;
 use super::values::{LoggedType, spelled};
+use crate::changes::SentChange;
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::SourceRun;
 use crate::socket::malformed;
@@ -195,13 +196,25 @@ pub(super) fn has_whole_rows(rows: &mut MysqlPacket, images: usize) -> Result<bo
     })
 }
 
-/// The server may have hidden columns after the table's own. Of an old row, only the key is read.
-pub(super) fn next_row(
+/// The server may have hidden columns after the table's own.
+pub(super) fn types_suit(types: &[LoggedType], table: &OriginTable) -> bool {
+    types.len() >= table.columns.len() && types.iter().zip(&table.columns).all(|(ty, column)| ty.suits(column))
+}
+
+pub(super) fn next_change(
     rows: &mut MysqlPacket,
     types: &[LoggedType],
     table: &OriginTable,
-    is_old: bool,
-) -> Result<SentRow> {
+    has_old: bool,
+    has_new: bool,
+) -> Result<SentChange> {
+    let old = has_old.then(|| next_row(rows, types, table, true)).transpose()?;
+    let new = has_new.then(|| next_row(rows, types, table, false)).transpose()?;
+    Ok(SentChange::new(old, new))
+}
+
+/// Of an old row, only the key is read.
+fn next_row(rows: &mut MysqlPacket, types: &[LoggedType], table: &OriginTable, is_old: bool) -> Result<SentRow> {
     let (nulls, mut row) = (rows.bytes(types.len().div_ceil(8))?, Vec::with_capacity(types.len()));
     for (at, ty) in types.iter().enumerate() {
         match (table.columns.get(at), is_set(&nulls, at)) {

@@ -1,18 +1,25 @@
 //! A snapshot of MySQL's tables, and the ranges in which it is read.
 //!
-//! MySQL cannot say which transactions a snapshot has, nor share one among connections. So the tables' writers are held up for as long
-//! as it takes to begin one on each connection and read the GTIDs. The wait for that lock is given up after two seconds.
+//! MySQL cannot say which transactions a snapshot has, nor share one among connections. So each connection begins its own, and
+//! [patches](super::patch) from the log bring them to one position. Where that fails, the tables' writers are held up for as long as it
+//! takes to begin them again. That comes second, because a lock on several tables can make a writer the victim of a deadlock.
+
+use std::sync::Arc;
 
 use silt_core::catalog::{MirrorState, OriginColumn, OriginTable};
 use silt_core::{ColumnType, Error, Result};
 
+use super::binlog::LogStart;
 use super::connection::MysqlConnection;
 use super::describe::{describe, identifier, is_of};
 use super::gtids::GtidSet;
-use super::server::{ServerState, executed};
+use super::patch::{TablePatch, read_patches};
+use super::server::{ServerState, executed, log_end};
 use super::values::{kind, spelled};
+use super::witness::LogProbe;
 use crate::changes::MirrorRows;
 use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableToCopy};
+use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::{SourceRun, cannot_follow};
 
 const RANGE_BYTES: u64 = 32 << 20;
@@ -25,7 +32,7 @@ pub(super) async fn snapshot(
     run: &SourceRun,
     origin: &mut MysqlConnection,
     server: ServerState,
-) -> Result<(GtidSet, RowCopy<MysqlConnection>)> {
+) -> Result<(GtidSet, RowCopy<SnapshotReader>)> {
     let mut copy = RowCopy::default();
     for (place, name) in run.names().into_iter().enumerate() {
         if run.source.tables[place].state != MirrorState::Following {
@@ -41,24 +48,32 @@ pub(super) async fn snapshot(
     for _ in 0..bytes.div_ceil(RANGE_BYTES).clamp(1, MAX_CONNECTIONS) {
         let mut reader = server.connect(&run.address()?).await?;
         reader.execute("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ").await?;
-        copy.connections.push(reader);
+        copy.connections.push(SnapshotReader {
+            origin: reader,
+            patch: Arc::default(),
+            patched_rows: Vec::new(),
+            row: Vec::new(),
+        });
     }
-    let names = Vec::from_iter(copy.tables.iter().map(|table| name_of(&table.found.table)));
-    if !names.is_empty() {
-        // With these, InnoDB locks the tables too, and so waits for a prepared XA transaction that has lost its session.
-        origin.execute("SET autocommit = 0, innodb_table_locks = 1, innodb_lock_wait_timeout = 1").await?;
-        origin.execute(&format!("LOCK TABLES {} READ", names.join(" READ, "))).await?;
-        for reader in &mut copy.connections {
-            reader.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY").await?;
-            // From here on, DDL waits for the copy.
-            reader
-                .execute(&format!("SELECT 1 FROM {} WHERE false", names.join(" WHERE false UNION ALL SELECT 1 FROM ")))
-                .await?;
-        }
-    }
-    let gtids = executed(origin).await?;
-    origin.execute("UNLOCK TABLES").await?;
+    let tables = Vec::from_iter(copy.tables.iter().map(|table| &table.found.table));
+    // With these, InnoDB locks the tables too, and so waits for a prepared XA transaction that has lost its session.
+    origin.execute("SET autocommit = 0, innodb_table_locks = 1, innodb_lock_wait_timeout = 1").await?;
+    let (gtids, patches) =
+        match begin_with_patches(LogProbe { run, server }, origin, &tables, &mut copy.connections).await? {
+            Some(patched) => patched,
+            None => {
+                lock(origin, &tables).await?;
+                begin(&tables, &mut copy.connections).await?;
+                let gtids = executed(origin).await?;
+                origin.execute("UNLOCK TABLES").await?;
+                (gtids, Vec::new())
+            }
+        };
     origin.execute("SET autocommit = 1").await?;
+    let patches = Vec::from_iter(patches.into_iter().map(Arc::new));
+    for (table, range) in &mut copy.ranges {
+        range.patch = patches.get(*table).cloned().unwrap_or_default();
+    }
     for TableToCopy { found, .. } in &copy.tables {
         if describe(origin, [found.table.schema.clone(), found.table.name.clone()]).await? != *found {
             return Err(Error::retry(format!("table \"{}\" was changed as its copy began", found.table.name)));
@@ -67,8 +82,54 @@ pub(super) async fn snapshot(
     Ok((gtids, copy))
 }
 
+/// There are no patches if nothing was logged meanwhile.
+async fn begin_with_patches(
+    probe: LogProbe<'_>,
+    origin: &mut MysqlConnection,
+    tables: &[&OriginTable],
+    readers: &mut [SnapshotReader],
+) -> Result<Option<(GtidSet, Vec<TablePatch>)>> {
+    let start = executed(origin).await?;
+    let end_before = log_end(origin).await?;
+    // A transaction is logged before snapshots can see it, and keeps its locks until they can.
+    for table in tables {
+        lock(origin, &[table]).await?;
+        origin.execute("UNLOCK TABLES").await?;
+    }
+    begin(tables, readers).await?;
+    let gtids = executed(origin).await?;
+    let end = log_end(origin).await?;
+    if end == end_before {
+        return Ok(Some((gtids, Vec::new())));
+    }
+    // MySQL tells its log's length before it has synced and can send that much. Within a file, only transactions add to it.
+    let awaits_end = !origin.is_mariadb && end.0 == end_before.0;
+    let log = probe.read(if awaits_end { LogStart::After(&start) } else { LogStart::Near(&start) }).await?;
+    read_patches(log, start, (&end.0, end.1), tables).await
+}
+
+/// Waits for the tables' writers, and gives up after two seconds.
+async fn lock(origin: &mut MysqlConnection, tables: &[&OriginTable]) -> Result<()> {
+    let names = Vec::from_iter(tables.iter().map(|table| name_of(table)));
+    if names.is_empty() {
+        return Ok(());
+    }
+    let locked = origin.execute(&format!("LOCK TABLES {} READ", names.join(" READ, "))).await;
+    locked.map_err(|error| error.context("waiting for the open or prepared transactions on its tables"))
+}
+
+async fn begin(tables: &[&OriginTable], readers: &mut [SnapshotReader]) -> Result<()> {
+    let reads = Vec::from_iter(tables.iter().map(|table| format!("SELECT 1 FROM {} WHERE false", name_of(table))));
+    for SnapshotReader { origin, .. } in readers.iter_mut().filter(|_| !tables.is_empty()) {
+        origin.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY").await?;
+        // From here on, DDL waits for the copy.
+        origin.execute(&reads.join(" UNION ALL ")).await?;
+    }
+    Ok(())
+}
+
 /// A table whose key begins with an integer is divided evenly by that. The first and last ranges have no outer bound.
-async fn divide(origin: &mut MysqlConnection, table: &OriginTable, copy: &mut RowCopy<MysqlConnection>) -> Result<()> {
+async fn divide(origin: &mut MysqlConnection, table: &OriginTable, copy: &mut RowCopy<SnapshotReader>) -> Result<()> {
     let sizes = origin
         .query_one(&format!("SELECT table_rows, data_length FROM information_schema.tables WHERE {}", is_of(table)))
         .await?;
@@ -84,20 +145,60 @@ async fn divide(origin: &mut MysqlConnection, table: &OriginTable, copy: &mut Ro
     {
         let count = i128::from(bytes / RANGE_BYTES + 1);
         for bound in (1..count).map(|range| least + (greatest - least) * range / count) {
-            copy.ranges.push_back((copy.tables.len(), format!("{from} AND {key} < {bound}")));
+            let range = KeyRange { condition: format!("{from} AND {key} < {bound}"), ..KeyRange::default() };
+            copy.ranges.push_back((copy.tables.len(), range));
             from = format!("{key} >= {bound}");
         }
     }
-    copy.ranges.push_back((copy.tables.len(), from));
+    copy.ranges.push_back((copy.tables.len(), KeyRange { condition: from, is_last: true, ..KeyRange::default() }));
     copy.sizes.push(EstimatedSize { rows, bytes });
     Ok(())
 }
 
-impl RangeReader for MysqlConnection {
-    /// A condition.
-    type Range = String;
+#[derive(Default)]
+pub(super) struct KeyRange {
+    condition: String,
+    /// That of its whole table.
+    patch: Arc<TablePatch>,
+    /// A table's last range gives the patch's rows too.
+    is_last: bool,
+}
 
-    async fn prepare(&mut self, table: &OriginTable, range: &String) -> Result<String> {
+pub(super) struct SnapshotReader {
+    origin: MysqlConnection,
+    patch: Arc<TablePatch>,
+    /// Those that it has yet to give.
+    patched_rows: Vec<SentRow>,
+    row: SentRow,
+}
+
+impl SnapshotReader {
+    /// Returns whether there is another row.
+    async fn advance(&mut self, table: &OriginTable) -> Result<bool> {
+        if let Some(row) = self.patched_rows.pop() {
+            self.row = row;
+            return Ok(true);
+        }
+        while let Some(mut packet) = self.origin.next_row().await? {
+            self.row.clear();
+            for column in 0..table.columns.len() {
+                let text = packet.value()?.map(|text| spelled(table, column, text)).transpose()?;
+                self.row.push(text.map_or(SentValue::Null, SentValue::Text));
+            }
+            if !self.patch.replaces(table, &self.row)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl RangeReader for SnapshotReader {
+    type Range = KeyRange;
+
+    async fn prepare(&mut self, table: &OriginTable, range: &KeyRange) -> Result<String> {
+        self.patch = range.patch.clone();
+        self.patched_rows = if range.is_last { range.patch.rows() } else { Vec::new() };
         let columns = table.columns.iter().map(|column| match (column.type_oid, identifier(&column.name)) {
             // A float is shown with only six digits.
             (kind::FLOAT, name) => format!("{name} * 1e0"),
@@ -105,22 +206,24 @@ impl RangeReader for MysqlConnection {
             (kind::UUID | kind::INET, name) => format!("CAST({name} AS BINARY)"),
             (_, name) => name,
         });
-        Ok(format!("SELECT {} FROM {} WHERE {range}", Vec::from_iter(columns).join(", "), name_of(table)))
+        Ok(format!("SELECT {} FROM {} WHERE {}", Vec::from_iter(columns).join(", "), name_of(table), range.condition))
     }
 
     async fn ask(&mut self, sql: &str) -> Result<()> {
-        self.start(sql).await.map(drop)
+        self.origin.start(sql).await.map(drop)
     }
 
     async fn read_row(&mut self, table: &OriginTable, rows: &mut MirrorRows) -> Result<bool> {
-        let Some(mut row) = self.next_row().await? else { return Ok(false) };
-        for column in 0..rows.width() {
-            rows.set(column, row.value()?.map(|text| spelled(table, column, text)).transpose()?.as_deref())?;
+        if !self.advance(table).await? {
+            return Ok(false);
+        }
+        for (column, value) in self.row.iter().enumerate() {
+            rows.set(column, if let SentValue::Text(text) = value { Some(text) } else { None })?;
         }
         Ok(true)
     }
 
     async fn finish(mut self) -> Result<()> {
-        self.command(&[1]).await
+        self.origin.command(&[1]).await
     }
 }

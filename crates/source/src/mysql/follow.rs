@@ -22,7 +22,6 @@ use super::values::LoggedType;
 use super::watch::{LogEnd, watch};
 use super::witness::Witness;
 use crate::apply::ChangeApplier;
-use crate::changes::SentChange;
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
 
 /// How often the position of idle tables is committed, so that the server's old logs are not needed.
@@ -200,10 +199,8 @@ impl BinlogFollower<'_> {
                 }
                 while !rows.0.is_empty() {
                     let bytes_before = rows.0.len();
-                    let [old, new] = [(has_old, true), (has_new, false)].map(|(has, is_old)| {
-                        has.then(|| binlog::next_row(&mut rows, types, &origin, is_old)).transpose()
-                    });
-                    self.applier.change(*place, SentChange::new(old?, new?), bytes_before - rows.0.len()).await?;
+                    let change = binlog::next_change(&mut rows, types, &origin, has_old, has_new)?;
+                    self.applier.change(*place, change, bytes_before - rows.0.len()).await?;
                 }
             }
             BinlogEvent::UnreadableRows { table } if let Some((place, _)) = self.mapped.get(&table) => {
@@ -218,7 +215,7 @@ impl BinlogFollower<'_> {
     /// DDL that was kept from the log must not spoil the rows after it.
     async fn has_known_columns(&mut self, place: usize, types: &[LoggedType]) -> Result<bool> {
         let known = &self.applier.run.source.tables[place].origin;
-        if types.len() < known.columns.len() || !types.iter().zip(&known.columns).all(|(ty, column)| ty.suits(column)) {
+        if !binlog::types_suit(types, known) {
             return Ok(false);
         }
         if types.len() == known.columns.len() || self.widths.insert(place, types.len()) == Some(types.len()) {

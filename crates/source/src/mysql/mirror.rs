@@ -114,6 +114,9 @@ async fn copy(
     proved: Option<Witness>,
 ) -> Result<(), SourceSetback> {
     let (goal, rows) = snapshot(run, &mut origin, server).await?;
+    if !goal.covers(&known_gtids(run)?) {
+        return Err(Error::retry("the server has yet to commit a transaction that it sent").into());
+    }
     let at_goal = LogProbe { run, server }.witness(&mut origin, &goal).await?;
     let name = run.source.slot.as_ref().map_or_else(|| run.slots().own(), |slot| slot.name.clone());
     let slot = SourceSlot { name, timeline: goal.text() };

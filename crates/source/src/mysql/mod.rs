@@ -11,6 +11,7 @@ mod follow;
 mod gtids;
 mod json;
 mod mirror;
+mod patch;
 mod server;
 mod statement;
 mod trail;

@@ -90,12 +90,18 @@ pub(super) async fn executed(origin: &mut MysqlConnection) -> Result<GtidSet> {
 }
 
 /// The log's present file, its length, and the databases that it is limited to and that it ignores. There is none if it is off.
-pub(super) async fn log_status(origin: &mut MysqlConnection) -> Result<Option<[String; 4]>> {
+async fn log_status(origin: &mut MysqlConnection) -> Result<Option<[String; 4]>> {
     match origin.query("SHOW MASTER STATUS").await {
         Err(_) if !origin.is_mariadb => origin.query("SHOW BINARY LOG STATUS").await,
         status => status,
     }
     .map(|mut rows| rows.pop())
+}
+
+/// A file and an offset.
+pub(super) async fn log_end(origin: &mut MysqlConnection) -> Result<(String, u64)> {
+    let [name, length, ..] = log_status(origin).await?.ok_or_else(malformed)?;
+    Ok((name, number(&length)?))
 }
 
 /// What keeps the server's log from having every change, with its remedy.

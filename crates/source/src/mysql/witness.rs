@@ -16,10 +16,10 @@ use silt_core::catalog::SourceServer;
 use super::binlog::{self, BinlogEvent, LogStart};
 use super::connection::{MysqlConnection, is_gap};
 use super::gtids::{Gtid, GtidSet};
-use super::server::{ServerState, fingerprint, log_status};
+use super::server::{ServerState, fingerprint, log_end};
 use super::trail::{LogPlace, LogTrail, SeenTransaction};
 use crate::run::SourceRun;
-use crate::socket::{malformed, number};
+use crate::socket::number;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Witness {
@@ -97,10 +97,10 @@ pub(super) struct LogProbe<'a> {
 impl LogProbe<'_> {
     /// The witness of a position that was not reached by following.
     pub async fn witness(&self, origin: &mut MysqlConnection, position: &GtidSet) -> Result<Witness> {
-        let [name, length, ..] = log_status(origin).await?.ok_or_else(malformed)?;
+        let (name, offset) = log_end(origin).await?;
         let mut reader = self.read(LogStart::File(&name, LogPlace::FIRST_OFFSET)).await?;
         while !matches!(reader.next().await?, Some(BinlogEvent::FileBegun { .. }) | None) {}
-        let place = LogPlace { offset: number(&length)?, ..reader.trail.place };
+        let place = LogPlace { offset, ..reader.trail.place };
         drop(reader);
         let mut lasts = Vec::new();
         for gtid in position.lasts() {
@@ -186,21 +186,21 @@ impl LogProbe<'_> {
         Ok(None)
     }
 
-    async fn read(&self, start: LogStart<'_>) -> Result<LogReader> {
+    pub async fn read(&self, start: LogStart<'_>) -> Result<LogReader> {
         let mut origin = self.server.connect(&self.run.address()?).await?;
         binlog::request(self.run, &mut origin, start).await?;
         Ok(LogReader { origin, trail: LogTrail::default() })
     }
 }
 
-struct LogReader {
+pub(super) struct LogReader {
     origin: MysqlConnection,
-    trail: LogTrail,
+    pub trail: LogTrail,
 }
 
 impl LogReader {
     /// There is none at the log's end, or if it lacks what was asked for.
-    async fn next(&mut self) -> Result<Option<BinlogEvent>> {
+    pub async fn next(&mut self) -> Result<Option<BinlogEvent>> {
         let packet = match self.origin.next_row().await {
             Err(error) if is_gap(&error) => None,
             packet => packet?,

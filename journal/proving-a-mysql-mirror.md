@@ -1,0 +1,40 @@
+# Proving a mirror of MySQL
+
+**The problem.** Independent tests, by models, showed that a source took GTIDs for a history (Y-2, Y-4, G-9, G-10, I-3). Unlike
+[with PostgreSQL](proving-a-mirror.md), a source may write nothing in the server. And a restart, an idle day and a purge must cost no copy.
+
+The options below were weighed by reasoning. Only the chosen ones were built, and their speed was not measured.
+
+## The witness
+
+| evidence | where it fails alone |
+|---|---|
+| A digest of the last transaction | An idle server purges it. It says nothing of commits that the log lost after it. |
+| A file's name and time, and an offset | A replica has other files. A purge during a pause removes it. |
+| The server's time of start, and its count of `RESET`s | Any restart. |
+| A purged log that ends exactly at the position | A restored server can be in that state too, and a case now shows it. |
+
+The first three are kept, since each covers the others' gaps. A restart together with a purge of the source's file, both while it is away, costs a copy.
+
+The proof uses readers of its own, and the stream is still asked for by GTID. Following by offset would have saved them, but after a copy MySQL's offset
+may be ahead of its GTIDs. Each connection checks that it has reached the same life of the same server.
+
+A position from before witnesses is trusted once, if the log goes on from it. A copy at the upgrade would have repaired old damage, at every user's cost.
+
+## Beginning a copy (G-17)
+
+| option | why not |
+|---|---|
+| `LOCK TABLES … NOWAIT` | MySQL lacks it, and a busy table would never be free. |
+| A connection for each table's lock | Too many, and writers in opposite orders would make it time out again and again. |
+| MariaDB's `Binlog_snapshot_position` | Each connection gets another, and MySQL lacks it. |
+| One lock at a time, and the rows of that moment from the log | Chosen. |
+
+The locks remain because MariaDB counts a transaction in `gtid_binlog_pos` before snapshots see it, and because of prepared XA transactions (Y-10).
+
+## Leads
+
+- After a failover, a purged log stopped the source as "another server". The witness now names the server that last showed it, and `a_replica_that_takes_over_needs_no_copy` ends with that purge.
+- A failover between a copy's snapshot and its catching up could join two histories. Catching up now proves the snapshot's witness first. No case times that.
+- `RESET MASTER`, during a pause or not, and DDL under `sql_log_bin = 0` have cases. Unlogged DDL that leaves the logged types alike, such as a rename, is still not seen.
+- Two primaries that write in one domain were not tried.
