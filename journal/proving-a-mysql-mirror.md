@@ -16,6 +16,9 @@ The options below were weighed by reasoning. Only the chosen ones were built, an
 
 The first three are kept, since each covers the others' gaps. A restart together with a purge of the source's file, both while it is away, costs a copy.
 
+Two guesses were wrong, and the new cases showed both. A place in a file was first accepted from any server, but two that started together had files of one name and second.
+And a server started twice in one second, which hid a crash, so a source now waits until the uptime is a second.
+
 The proof uses readers of its own, and the stream is still asked for by GTID. Following by offset would have saved them, but after a copy MySQL's offset
 may be ahead of its GTIDs. Each connection checks that it has reached the same life of the same server.
 

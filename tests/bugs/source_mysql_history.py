@@ -189,7 +189,7 @@ def a_source_moves_between_the_databases_of_a_server():
             until(lambda: state(client) == ("following", None))
             origin.ask(f"INSERT INTO t VALUES ({key}, 0)", "shop2")
             assert happens(lambda: rows(client, "t") == origin.ask("SELECT * FROM shop2.t"), 90), state(client)
-            assert copied(client) == 2, "the same URL led to a copy"
+            assert happens(lambda: copied(client) == 2, 10), "the same URL led to a copy"
             client.execute(f"ALTER SOURCE s CONNECTION '{URL}2'")
         client.execute(f"ALTER SOURCE s CONNECTION '{URL}'")
         origin.expect_mirror(client, "t")

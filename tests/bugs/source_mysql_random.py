@@ -8,6 +8,7 @@ It works as source_random.py does. Nothing here is a reason to stop, and a calm 
 import collections
 import contextlib
 import itertools
+import pathlib
 import random
 import sys
 import threading
@@ -18,7 +19,7 @@ import psycopg
 from harness import Cluster, case, happens, outcome, until
 from source_mysql import PORT, URL
 from source_mysql_history import RestorableMysql
-from sources import copied, state
+from sources import state
 
 BOTH = "SELECT {0}, 't', id, n FROM t UNION ALL SELECT {0}, 'u', id, n FROM u"
 WRITES = [
@@ -98,7 +99,7 @@ def keep_reading(cluster, shards, reads, is_over):
 
 
 def settle(cluster, shards, story):
-    """Returns how many rows have been copied."""
+    """Returns what the nodes have logged of new copies. `rows_copied` would not do, since it counts the last twice for a moment."""
     for it in shards:
         it.run("UPDATE t SET n = {new} WHERE id = 0")
     with cluster.connect() as client:
@@ -108,7 +109,7 @@ def settle(cluster, shards, story):
                 return read(client, shards) == [it.state for it in shards] and all(state(client, it.name) == ("following", None) for it in shards)
 
         assert happens(is_equal, 120), f"the mirror differs, and is {[state(client, it.name) for it in shards]}, after {story}"
-        return sum(copied(client, it.name) for it in shards)
+    return {line for log in pathlib.Path(cluster.dir).glob("*/node.log") for line in log.read_text().splitlines() if "copying again" in line}
 
 
 def play(seed, rounds):
@@ -120,7 +121,7 @@ def play(seed, rounds):
         for at, it in enumerate(shards):
             url = URL.replace(str(PORT), str(PORT + at))
             it.command(f"CREATE SOURCE {it.name} FROM MYSQL '{url}' FOR TABLES (t, u)" + " WITH (shard_column = 'db')" * (seed % 2))
-        rows_copied = settle(cluster, shards, "its first copy")
+        copies = settle(cluster, shards, "its first copy")
         reader = threading.Thread(target=keep_reading, args=(cluster, shards, reads, is_over), daemon=True)
         reader.start()
         stack.callback(reader.join, 60)
@@ -136,13 +137,13 @@ def play(seed, rounds):
                 (draw.choice(shards) if step in WRITES else shard).take(step)
             if is_paused:
                 shard.command(f"ALTER SOURCE {shard.name} RESUME")
-            before, rows_copied = rows_copied, settle(cluster, shards, story)
-            assert not is_calm or rows_copied == before, f"a needless copy in {story}"
+            before, copies = copies, settle(cluster, shards, story)
+            assert not is_calm or copies == before, f"{copies - before} was needless, in {story}"
             while reads:
                 checked += 1
                 for it, shown in zip(shards, reads.popleft(), strict=True):
                     assert shown in it.states, f"{it.name} never had {sorted(shown)}, in {story}"
-        assert checked
+        assert checked and copies
         print(f"seed {seed}: {checked} reads of {sum(len(it.states) for it in shards)} states", flush=True)
 
 

@@ -1,5 +1,7 @@
 //! Which server a connection has reached, and whether its settings let its log have every change.
 
+use std::time::Duration;
+
 use aws_lc_rs::digest::{SHA256, digest};
 use silt_core::{Error, Result};
 
@@ -42,7 +44,14 @@ impl ServerState {
     pub async fn read(origin: &mut MysqlConnection) -> Result<Self> {
         // Within one statement, the time and the uptime are of the same instant.
         let sql = "SHOW GLOBAL STATUS WHERE variable_name IN ('Com_reset', 'Uptime') AND (@now := unix_timestamp())";
-        let [[_, resets], [_, uptime]] = origin.query(sql).await?.try_into().map_err(|_| malformed())?;
+        let (resets, uptime) = loop {
+            let [[_, resets], [_, uptime]] = origin.query(sql).await?.try_into().map_err(|_| malformed())?;
+            // Until then, it could start again within the same second.
+            if uptime != "0" {
+                break (resets, uptime);
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        };
         let own = match origin.is_mariadb {
             true => "concat_ws(' ', @@server_id, @@hostname, @@port, @@datadir), @@gtid_slave_pos <> ''",
             false => "@@server_uuid, false",

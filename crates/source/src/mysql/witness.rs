@@ -128,15 +128,14 @@ impl LogProbe<'_> {
         let is_same_server = self.server.installation == known.server.installation;
         let mut place = known.place;
         if self.server.life != known.server.life {
-            let mut crashes = self.crashes_since(origin, place).await?;
-            if crashes.is_some() && self.server.has_replicated && !known.server.logs_replicated {
+            if !is_same_server {
+                // Two servers may well make files of one name in one second.
+                let Some(end) = end_of_last else { return Ok(History::Doubted(UNSHOWN)) };
+                place = end;
+            } else if self.server.has_replicated && !known.server.logs_replicated {
                 return Ok(History::Doubted("the server may have been a replica without log_slave_updates"));
             }
-            if let (None, Some(end), false) = (crashes, end_of_last, is_same_server) {
-                place = end;
-                crashes = self.crashes_since(origin, place).await?;
-            }
-            let Some(crashes) = crashes else { return Ok(History::Doubted(UNSHOWN)) };
+            let Some(crashes) = self.crashes_since(origin, place).await? else { return Ok(History::Doubted(UNSHOWN)) };
             if crashes > 0 && !(known.server.is_durable && self.server.is_durable) {
                 return Ok(History::Doubted(
                     "the server has crashed, after which its log is sure to match its tables only with \
