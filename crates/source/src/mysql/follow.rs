@@ -20,7 +20,7 @@ use super::statement::{StatementKind, may_concern};
 use super::trail::LogTrail;
 use super::values::LoggedType;
 use super::watch::{LogEnd, watch};
-use super::witness::Witness;
+use super::witness::BinlogWitness;
 use crate::apply::ChangeApplier;
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
 
@@ -35,7 +35,7 @@ pub(super) fn known_gtids(run: &SourceRun) -> Result<GtidSet> {
 pub(super) async fn follow(
     run: &mut SourceRun,
     mut origin: MysqlConnection,
-    witness: Witness,
+    witness: BinlogWitness,
     goal: Option<GtidSet>,
 ) -> Result<Transaction, SourceSetback> {
     let received = known_gtids(run)?;
@@ -79,7 +79,7 @@ struct BinlogFollower<'a> {
     widths: BTreeMap<usize, usize>,
     trail: LogTrail,
     /// That of the last commit.
-    witness: Witness,
+    witness: BinlogWitness,
     ends: BoxStream<'static, Result<LogEnd>>,
     awaited_end: Option<LogEnd>,
 }

@@ -11,7 +11,7 @@ use super::copy::snapshot;
 use super::follow::{follow, known_gtids};
 use super::gtids::GtidSet;
 use super::server::{Omitted, ServerState, executed, identity, lacks};
-use super::witness::{History, LogProbe, Witness, connection_fingerprint};
+use super::witness::{BinlogWitness, History, LogProbe, connection_fingerprint};
 use crate::install::install;
 use crate::run::{SourceRun, SourceSetback, cannot_follow};
 
@@ -23,7 +23,7 @@ pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
     if run.source.slot.is_none() {
         return copy(run, origin, server, None).boxed().await;
     }
-    let known = Witness::from_numbers(run.committed_witness().await?);
+    let known = BinlogWitness::from_numbers(run.committed_witness().await?);
     let is_meant = match &known {
         Some(known) => {
             known.server.installation == server.installation
@@ -84,7 +84,7 @@ async fn history(
     origin: &mut MysqlConnection,
     server: ServerState,
     position: &GtidSet,
-    known: Option<&Witness>,
+    known: Option<&BinlogWitness>,
 ) -> Result<History> {
     // MySQL sends a transaction before it counts it as executed.
     let may_be_ahead = !origin.is_mariadb && known.is_some_and(|known| known.server.life == server.life);
@@ -111,7 +111,7 @@ async fn copy(
     run: &mut SourceRun,
     mut origin: MysqlConnection,
     server: ServerState,
-    proved: Option<Witness>,
+    proved: Option<BinlogWitness>,
 ) -> Result<(), SourceSetback> {
     let (goal, rows) = snapshot(run, &mut origin, server).await?;
     if !goal.covers(&known_gtids(run)?) {
@@ -125,9 +125,9 @@ async fn copy(
 
 async fn catch_up(
     run: &mut SourceRun,
-    proved: Option<Witness>,
+    proved: Option<BinlogWitness>,
     goal: GtidSet,
-    at_goal: Witness,
+    at_goal: BinlogWitness,
 ) -> Result<Transaction, SourceSetback> {
     let mut transaction = match proved {
         Some(proved) if follows_any(run) && !known_gtids(run)?.covers(&goal) => {
@@ -136,7 +136,7 @@ async fn catch_up(
             if let History::Doubted(why) = history(run, &mut origin, server, &goal, Some(&at_goal)).boxed().await? {
                 return Err(Error::retry(why).into());
             }
-            follow(run, origin, Witness { server, ..proved }, Some(goal)).await?
+            follow(run, origin, BinlogWitness { server, ..proved }, Some(goal)).await?
         }
         _ => run.begin().await?,
     };

@@ -22,7 +22,7 @@ use crate::run::SourceRun;
 use crate::socket::number;
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Witness {
+pub(super) struct BinlogWitness {
     pub server: ServerState,
     /// The fingerprint of the connection as the user last gave it.
     pub connection: u64,
@@ -33,7 +33,7 @@ pub(super) struct Witness {
 
 pub(super) enum History {
     /// With the witness that this server is to show from now on.
-    Proved(Witness),
+    Proved(BinlogWitness),
     Doubted(&'static str),
 }
 
@@ -42,7 +42,7 @@ pub(super) fn connection_fingerprint(server: &SourceServer) -> u64 {
     fingerprint([server.url.as_bytes(), server.identity.as_bytes(), password].concat())
 }
 
-impl Witness {
+impl BinlogWitness {
     pub fn numbers(&self) -> Vec<(String, u64)> {
         let SeenTransaction { gtid, digest } = self.last.clone().unwrap_or_default();
         let numbers = [
@@ -96,7 +96,7 @@ pub(super) struct LogProbe<'a> {
 
 impl LogProbe<'_> {
     /// The witness of a position that was not reached by following.
-    pub async fn witness(&self, origin: &mut MysqlConnection, position: &GtidSet) -> Result<Witness> {
+    pub async fn witness(&self, origin: &mut MysqlConnection, position: &GtidSet) -> Result<BinlogWitness> {
         let (name, offset) = log_end(origin).await?;
         let mut reader = self.read(LogStart::File(&name, LogPlace::FIRST_OFFSET)).await?;
         while !matches!(reader.next().await?, Some(BinlogEvent::FileBegun { .. }) | None) {}
@@ -110,11 +110,16 @@ impl LogProbe<'_> {
         Ok(self.witness_at(place, last))
     }
 
-    fn witness_at(&self, place: LogPlace, last: Option<SeenTransaction>) -> Witness {
-        Witness { server: self.server, connection: connection_fingerprint(&self.run.source.server), place, last }
+    fn witness_at(&self, place: LogPlace, last: Option<SeenTransaction>) -> BinlogWitness {
+        BinlogWitness { server: self.server, connection: connection_fingerprint(&self.run.source.server), place, last }
     }
 
-    pub async fn prove(&self, origin: &mut MysqlConnection, position: &GtidSet, known: &Witness) -> Result<History> {
+    pub async fn prove(
+        &self,
+        origin: &mut MysqlConnection,
+        position: &GtidSet,
+        known: &BinlogWitness,
+    ) -> Result<History> {
         const UNSHOWN: &str = "the server's log is not the one that was followed, or no longer reaches back to it";
         let mut end_of_last = None;
         if let Some(last) = &known.last
