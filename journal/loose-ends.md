@@ -65,4 +65,4 @@ The other entries under [what is not bounded](../docs/architecture/memory.md#wha
 ## The work that CI refused
 
 `d7c293c6` is the whole tree that followed `1cfe6aed`, mostly speed work. CI refused it, so it is in the history and not in the tree. It has joins that spill, MySQL's cascades and XA,
-value indexes, and a fix of F-112. Its journal has the measurements, and names A-205, A-206, A-208 and A-209, which have no case here. A-220 there is G-17.
+value indexes, and a fix of F-112. Its journal has the measurements, and names A-205, A-206 and A-208, which have no case here. A-220 there is G-17.

@@ -122,3 +122,15 @@ def a_merged_column_and_its_wider_side_are_two_keys_of_a_rollup():
         expect(client, query, [(1, 1), (1, None), (None, None)])
 
     on_both(check)
+
+
+@case
+def jsonb_has_percentiles_and_a_mode():
+    """A-209."""
+
+    def check(server):
+        client, _ = sessions(server, "CREATE TABLE t (j JSONB)")
+        client.execute("INSERT INTO t VALUES ('10'), ('9'), ('2')")
+        expect(client, "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY j), mode() WITHIN GROUP (ORDER BY j) FROM t", [(9, 2)])
+
+    on_both(check)
