@@ -11,7 +11,7 @@ use super::copy::snapshot;
 use super::follow::{follow, known_gtids};
 use super::gtids::GtidSet;
 use super::server::{Omitted, ServerState, executed, identity, lacks};
-use super::witness::{BinlogWitness, History, LogProbe, connection_fingerprint};
+use super::witness::{BinlogWitness, LogProbe, ServerHistory, connection_fingerprint};
 use crate::install::install;
 use crate::run::{SourceRun, SourceSetback, cannot_follow};
 
@@ -32,12 +32,12 @@ pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
         None => identity(&mut origin).await? == run.source.server.identity,
     };
     let witness = match history(run, &mut origin, server, &known_gtids(run)?, known.as_ref()).boxed().await? {
-        History::Proved(witness) => witness,
-        History::Doubted(why) if !is_meant => return Err(another_server(why).into()),
-        History::Doubted(why) if known.as_ref().is_some_and(|known| known.server.life != server.life) => {
+        ServerHistory::Proved(witness) => witness,
+        ServerHistory::Doubted(why) if !is_meant => return Err(another_server(why).into()),
+        ServerHistory::Doubted(why) if known.as_ref().is_some_and(|known| known.server.life != server.life) => {
             return Ok(run.forget_position(why).await?);
         }
-        History::Doubted(why) => return Ok(run.abandon_slot(why).await?),
+        ServerHistory::Doubted(why) => return Ok(run.abandon_slot(why).await?),
     };
     if known.as_ref() != Some(&witness) {
         let mut transaction = run.begin().await?;
@@ -85,17 +85,17 @@ async fn history(
     server: ServerState,
     position: &GtidSet,
     known: Option<&BinlogWitness>,
-) -> Result<History> {
+) -> Result<ServerHistory> {
     // MySQL sends a transaction before it counts it as executed.
     let may_be_ahead = !origin.is_mariadb && known.is_some_and(|known| known.server.life == server.life);
     if !executed(origin).await?.covers(position) && !may_be_ahead {
-        return Ok(History::Doubted("the server lacks some of its transactions"));
+        return Ok(ServerHistory::Doubted("the server lacks some of its transactions"));
     }
     let probe = LogProbe { run, server };
     match known {
         Some(known) => probe.prove(origin, position, known).await,
-        None if probe.can_follow(position).await? => probe.witness(origin, position).await.map(History::Proved),
-        None => Ok(History::Doubted("the server's log does not go on from the source's position")),
+        None if probe.can_follow(position).await? => probe.witness(origin, position).await.map(ServerHistory::Proved),
+        None => Ok(ServerHistory::Doubted("the server's log does not go on from the source's position")),
     }
 }
 
@@ -133,7 +133,9 @@ async fn catch_up(
         Some(proved) if follows_any(run) && !known_gtids(run)?.covers(&goal) => {
             let mut origin = MysqlConnection::open(&run.address()?).await?;
             let server = ServerState::read(&mut origin).await?;
-            if let History::Doubted(why) = history(run, &mut origin, server, &goal, Some(&at_goal)).boxed().await? {
+            if let ServerHistory::Doubted(why) =
+                history(run, &mut origin, server, &goal, Some(&at_goal)).boxed().await?
+            {
                 return Err(Error::retry(why).into());
             }
             follow(run, origin, BinlogWitness { server, ..proved }, Some(goal)).await?

@@ -31,7 +31,7 @@ pub(super) struct BinlogWitness {
     pub last: Option<SeenTransaction>,
 }
 
-pub(super) enum History {
+pub(super) enum ServerHistory {
     /// With the witness that this server is to show from now on.
     Proved(BinlogWitness),
     Doubted(&'static str),
@@ -119,14 +119,14 @@ impl LogProbe<'_> {
         origin: &mut MysqlConnection,
         position: &GtidSet,
         known: &BinlogWitness,
-    ) -> Result<History> {
+    ) -> Result<ServerHistory> {
         const UNSHOWN: &str = "the server's log is not the one that was followed, or no longer reaches back to it";
         let mut end_of_last = None;
         if let Some(last) = &known.last
             && let Some((found, end)) = self.find(position, &last.gtid).await?
         {
             if found != *last {
-                return Ok(History::Doubted("the server has another transaction in place of the source's last"));
+                return Ok(ServerHistory::Doubted("the server has another transaction in place of the source's last"));
             }
             end_of_last = Some(end);
         }
@@ -135,20 +135,22 @@ impl LogProbe<'_> {
         if self.server.life != known.server.life {
             if !is_same_server {
                 // Two servers may well make files of one name in one second.
-                let Some(end) = end_of_last else { return Ok(History::Doubted(UNSHOWN)) };
+                let Some(end) = end_of_last else { return Ok(ServerHistory::Doubted(UNSHOWN)) };
                 place = end;
             } else if self.server.has_replicated && !known.server.logs_replicated {
-                return Ok(History::Doubted("the server may have been a replica without log_slave_updates"));
+                return Ok(ServerHistory::Doubted("the server may have been a replica without log_slave_updates"));
             }
-            let Some(crashes) = self.crashes_since(origin, place).await? else { return Ok(History::Doubted(UNSHOWN)) };
+            let Some(crashes) = self.crashes_since(origin, place).await? else {
+                return Ok(ServerHistory::Doubted(UNSHOWN));
+            };
             if crashes > 0 && !(known.server.is_durable && self.server.is_durable) {
-                return Ok(History::Doubted(
+                return Ok(ServerHistory::Doubted(
                     "the server has crashed, after which its log is sure to match its tables only with \
                      sync_binlog = 1 and innodb_flush_log_at_trx_commit = 1",
                 ));
             }
         }
-        Ok(History::Proved(self.witness_at(place, known.last.clone())))
+        Ok(ServerHistory::Proved(self.witness_at(place, known.last.clone())))
     }
 
     pub async fn can_follow(&self, position: &GtidSet) -> Result<bool> {
