@@ -140,8 +140,8 @@ class Connect(JavaServer):
         own |= {"skipped.operations": "none", "interval.handling.mode": "string"}
         self.add(prefix, own | {f"database.{name}": value for name, value in server.items()} | dict(settings))
 
-    def capture_mariadb(self, port, password, prefix):
+    def capture_mariadb(self, port, password, prefix, settings=()):
         server = {"hostname": "127.0.0.1", "port": port, "user": "feeder", "password": password, "server.id": 77, "ssl.mode": "disable"}
         own = {"connector.class": "io.debezium.connector.mariadb.MariaDbConnector", "topic.prefix": prefix}
         own |= {"schema.history.internal": "io.debezium.relational.history.MemorySchemaHistory"}
-        self.add(prefix, own | {f"database.{name}": value for name, value in server.items()})
+        self.add(prefix, own | {f"database.{name}": value for name, value in server.items()} | dict(settings))

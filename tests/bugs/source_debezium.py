@@ -141,6 +141,34 @@ def mariadbs_records_are_followed_too():
 
 
 @case
+def mariadbs_truncates_and_repeats_take_effect_once():
+    with Mysql() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
+        client = cluster.connect()
+        settings = {"skipped.operations": "none", "schema.history.internal": "io.debezium.storage.kafka.history.KafkaSchemaHistory"}
+        settings |= {"schema.history.internal.kafka.bootstrap.servers": broker.address, "schema.history.internal.kafka.topic": "history"}
+        origin.ask("GRANT ALL ON *.* TO feeder; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT seq FROM seq_1_to_20")
+        connect.capture_mariadb(PORT, PASSWORD, "m", settings)
+        follow(client, broker, ["m.shop.t"])
+        origin.ask("INSERT INTO t VALUES (21)")
+        origin.expect_mirror(client, "t")
+        connect.ask("POST", "connectors/m/tasks/0/restart")
+        origin.ask("INSERT INTO t VALUES (22); TRUNCATE t; INSERT INTO t SELECT seq FROM seq_30_to_9000; DELETE FROM t WHERE id > 50")
+        origin.ask("INSERT INTO t SELECT seq FROM seq_51_to_70")
+        origin.expect_mirror(client, "t")
+        connect.kill()
+        connect.start()
+        connect.capture_mariadb(PORT, PASSWORD, "m", settings)
+        origin.ask("INSERT INTO t VALUES (0)")
+
+        def has_caught_up():
+            [(count, least)] = outcome(client, "SELECT count(*) FILTER (WHERE id > 0), min(id) FROM t")
+            assert count == 41, f"the table went back to {count} rows"
+            return least == 0
+
+        assert happens(has_caught_up, 120), state(client)
+
+
+@case
 def nothing_is_lost_when_debezium_kafka_or_silt_crashes():
     # Connect saves its position seldom, so after a crash it sends much again.
     with Origin() as origin, Broker() as broker, Connect(broker, **{"offset.flush.interval.ms": 3_600_000}) as connect, Cluster() as cluster:

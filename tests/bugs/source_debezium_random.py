@@ -22,7 +22,7 @@ TOPIC = "a.public.t"
 MIRRORS = {"s": "public.t", "shard": "shards.t"}
 SCRIPT = f"""
     CREATE TABLE t (id int PRIMARY KEY, n bigserial, note text);
-    CREATE TABLE versions (id bigint, n bigint, digest text);
+    CREATE TABLE versions (id bigint, n bigint, digest text, place bigserial);
     CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO versions VALUES (NEW.id, NEW.n, md5(NEW.note)); RETURN NEW; END';
     CREATE TRIGGER keep AFTER INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep();
     INSERT INTO t (id, note) SELECT id, id || {LARGE_TEXT} FROM generate_series(1, 40) id"""
@@ -51,7 +51,7 @@ class Run:
         self.origin, self.broker, self.connect, self.cluster, self.seed = origin, broker, connect, cluster, seed
         self.owner, self.client = origin.owner(), cluster.connect()
         self.partitions, self.columns = 3, ["id", "n", "md5(note)"]
-        self.seen, self.faults, self.done = set(), [], []
+        self.seen, self.successions, self.done = set(), [], []
         self.is_over = threading.Event()
 
     def capture(self):
@@ -77,8 +77,8 @@ class Run:
             if isinstance(answer, list):
                 self.seen.update(answer)
                 for id, n, _ in answer:
-                    if n < latest.get(id, 0) + (id not in present):
-                        self.faults.append(f"in {table}, row {id} went back from {latest[id]} to {n} after {self.done}")
+                    if id in latest and (n != latest[id] or id not in present):
+                        self.successions.append((table, id, latest[id], n, len(self.done)))
                     latest[id] = n
                 present = {id for id, _, _ in answer}
 
@@ -171,6 +171,9 @@ def random_writes_ddl_and_faults_leave_every_read_right():
                 thread.join(60)
         shown = f"(SELECT {', '.join(run.columns)} FROM {{}}) v"
         run.expect(lambda table: rows(run.client, shown.format(table)) == rows(run.owner, shown.format("t")))
-        assert not run.faults, f"with seed {seed}, {run.faults[0]}"
-        made_up = run.seen - set(outcome(run.owner, "TABLE versions"))
+        made_up = run.seen - set(outcome(run.owner, "SELECT id, n, digest FROM versions"))
         assert run.seen and not made_up, f"with seed {seed}, reads had rows that PostgreSQL never had: {made_up!s:.300}"
+        # A write may draw its `n` before it waits for the key, so only the trigger knows their order.
+        place = dict(outcome(run.owner, "SELECT n, place FROM versions"))
+        for table, id, old, new, steps_done in run.successions:
+            assert place[old] < place[new], f"with seed {seed}, row {id} of {table} went back from {old} to {new} after {run.done[:steps_done]}"
