@@ -27,3 +27,16 @@ But a rehearsal that backs up *first* looks exactly like a replacement.
 
 **What is left.** Until the original backs up again, such a rehearsal's snapshot is the latest. A restore says that it is of a restored cluster.
 And if nobody takes over, an old cluster that returns can add a snapshot, after which its replacement is refused until the flag is given. No snapshot is destroyed in either case.
+
+## Other leads
+
+| lead | outcome |
+|---|---|
+| `--keep` deletes the objects of an entry that commits meanwhile | Reproduced on `1cfe6aed` with a delayed delete, and fixed with H-12. |
+| Damage to `silt-backup` is missed, and lets any cluster in | The second half was reproduced, and both are fixed with H-7. |
+| A stale copy of a cluster, which has the same epoch, replaces the backup | Reproduced, and fixed with H-7. |
+| `ADD PRIMARY KEY` and `DROP` in one commit | Reproduced, and fixed with H-3. |
+| `silt check` reads neither snapshots with a lifetime nor dropped tables | [H-22](bugs/h-22-a-check-skips-snapshots.md). |
+| `BEFORE TRUNCATE` after `ADD COLUMN` advises a clone, which lacks the last rows | Its hint now says so, and says to drop the column. |
+| A backup trusts an object of the right size | True, by reading. Only `silt check` reads a backup again. |
+| A killed backup leaves empty drafts in a folder | Not tried. By reading, they are removed once they are an hour old. |

@@ -1,6 +1,7 @@
 """Scaling and replacing nodes."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import time
@@ -139,3 +140,33 @@ def elections_without_a_namesake_control():
 @case
 def a_namesake_without_an_election_control():
     check_snapshot_through_elections(has_namesake=True, elections=0)
+
+
+def check_new_table_beside_joiners(reach_the_store):
+    with Cluster(*SMALL, "--store", "emulator", "--calm") as cluster:
+        db, port = cluster.connect(), cluster.options[1]
+        db.execute("CREATE TABLE old AS SELECT 1 AS k")
+        db.execute("CREATE SNAPSHOT for_a_checkpoint")
+        endpoint = cluster.status()["emulator"]["url"] if reach_the_store else f"http://127.0.0.1:{port + 899}"
+        os.environ.update(AWS_ENDPOINT_URL=endpoint, AWS_ACCESS_KEY_ID="silt", AWS_SECRET_ACCESS_KEY="silt", AWS_REGION="us-east-1")
+        join = ",".join(f"127.0.0.1:{port + 500 + 2 * i}" for i in (1, 2, 3))
+        for i in 3, 4:
+            line = f"node --role delta --name delta-{i} --data-dir {cluster.dir}/joiner-{i} --store s3://silt --join {join} --memory 1GiB"
+            background(*line.split(), "--listen", f"127.0.0.1:{port + 800 + i}", "--http-listen", f"127.0.0.1:{port + 810 + i}")
+        until(lambda: outcome(db, "SELECT count(*) FROM silt.nodes WHERE role = 'delta'") == [(4,)])
+        db.execute("CREATE TABLE new AS SELECT 1 AS k")
+        db.execute("SET statement_timeout = '20s'")
+        is_read = happens(lambda: outcome(db, "SELECT k FROM new") == [(1,)], 90)
+        holders, saved = outcome(db, "SELECT node FROM silt.tablets AS it (name, tablet, node) WHERE name = 'new'"), outcome(db, "CREATE SNAPSHOT s")
+        assert is_read, f"with two delta nodes up, a new table could not be read for 90 s. It is on {holders}, and CREATE SNAPSHOT gave {saved}"
+
+
+@case
+def a_new_table_is_not_stranded_on_joiners_that_never_came_up():
+    """A-276"""
+    check_new_table_beside_joiners(reach_the_store=False)
+
+
+@case
+def a_new_table_beside_joiners_control():
+    check_new_table_beside_joiners(reach_the_store=True)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import tempfile
 import threading
 from pathlib import Path
@@ -97,3 +98,36 @@ def damage_to_the_mark_of_a_backup_is_found_and_lets_no_stranger_in():
         assert back_up(stranger, place, "--keep", 1)[0] == 1, "another cluster has backed up there"
         code, said = finish(start("check", "--from", place))
         assert code == 1 and "silt-backup" in said, f"the check says: {said}"
+
+
+@case
+def a_moved_cluster_goes_on_with_its_backup_and_a_stale_copy_does_not():
+    with Cluster(*SMALL) as original, tempfile.TemporaryDirectory() as place:
+        original.silt("backup", "--to", place)
+        original.silt("down")
+        copies, codes = [Cluster(*SMALL), Cluster(*SMALL)], []
+        for copy in copies:
+            shutil.copytree(original.dir, copy.dir, dirs_exist_ok=True, ignore=shutil.ignore_patterns("query-*", "delta-*"))
+            copy.options = original.options
+            with copy:
+                codes.append(back_up(copy, place, "--keep", 1)[0])
+        assert (codes, numbers(place)) == ([0, 1], [1, 2]), f"the copies exited with {codes}, and left {numbers(place)}"
+
+
+@case
+def a_check_reads_a_snapshot_that_has_a_lifetime():
+    with Cluster(*SMALL, "--set", "query_history.retention=0s") as cluster:
+        db = cluster.connect()
+        run(db, "CREATE TABLE t (v TEXT PRIMARY KEY)", "INSERT INTO t VALUES ('first')", "CHECKPOINT", "CREATE SNAPSHOT s FOR 3 DAYS")
+        [file] = Path(cluster.dir).glob("store/*/jobs/*/*.parquet")
+        run(db, "UPDATE t SET v = 'second'", "VACUUM FULL t")
+        file.unlink()
+        code, said = finish(start("check", "--dir", cluster.dir))
+        assert code == 1 and file.name in said, f"the check says: {said}"
+
+
+@case
+def a_rehearsal_that_backs_up_first_is_not_what_a_restore_gives():
+    with original_and_restored() as (_, rehearsal, place):
+        back_up(rehearsal, place)
+        check_restores_as(place, ["first"])

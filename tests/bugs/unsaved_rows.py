@@ -182,3 +182,17 @@ def writes_are_refused_before_the_rows_of_a_lost_file_are_given_up():
         assert not all(write() for _ in range(200)), "the log was let go"
         until(lambda: outcome(db, "DROP TABLE IF EXISTS t") == "DROP TABLE", what="the drop")
         assert happens(write, 120), "writes are still refused"
+
+
+@case
+def a_new_file_that_is_cut_short_is_made_again():
+    with Cluster(*SMALL, "--set", RARE_CHECKPOINTS) as cluster:
+        run(cluster.connect(), TABLE, "INSERT INTO t VALUES (1), (2)", "CHECKPOINT")
+        [file] = objects(cluster, "*.parquet")
+        os.truncate(file, 1)
+        outcome(cluster.connect(options="-c statement_timeout=60s"), "CREATE SNAPSHOT s")
+        cluster.silt("down")
+        shutil.rmtree(f"{cluster.dir}/query-1")
+        cluster.up()
+        got = disks.answer(cluster, KEYS)
+        assert got == [(1,), (2,)], f"the table gives {got}"

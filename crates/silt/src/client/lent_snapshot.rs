@@ -90,10 +90,11 @@ impl ClusterAccess {
         }
     }
 
-    /// The checkpoints of the snapshots that users keep for good.
+    /// The checkpoints of the snapshots that users have named, but for those that could expire during a check.
     pub async fn named_checkpoints(&self) -> Result<Vec<Checkpoint>> {
         let client = self.connection.connect().await?;
-        let rows = client.query(&format!("{LISTING} WHERE expires_at IS NULL"), &[]).await.map_err(explain)?;
+        let lasts = "expires_at IS NULL OR name IS NOT NULL AND expires_at > now() + INTERVAL '2 hours'";
+        let rows = client.query(&format!("{LISTING} WHERE {lasts}"), &[]).await.map_err(explain)?;
         Ok(rows.iter().map(checkpoint_in).collect())
     }
 }
