@@ -29,3 +29,29 @@ What comes and goes between two looks is caught by the rows that it sent. Copyin
 
 **What is still not proved.** Transactions' ids give the order of their first writes, and not of their commits. So two labels that no look has seen can swap names unnoticed, in a transaction that
 began to write before the rows that use them. The other way round, a label looks new once in four billion transactions, which costs a copy.
+
+## What it costs
+
+The delay from PostgreSQL's commit until a query sees the row, for 500 inserts. The source had 20 tables, and another client updated one row every 2 ms or so.
+The two development builds took turns on one busy machine of 32 cores, with a load average of about 35.
+
+| p50, p99 | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| `1cfe6aed` | 14, 41 ms | 13, 36 ms | 15, 39 ms |
+| with a look before each commit | 24, 47 ms | 28, 68 ms | 35, 80 ms |
+
+A look takes longer with more tables and partitions, and the delay grows with it. That was not measured.
+
+## The testers' leads
+
+| lead | outcome |
+|---|---|
+| A new partition's rows are committed while its description waits behind a later column. | True by reading. A commit now records the partitions and labels that its look found, even while columns wait. No case shows the loss. |
+| A column that is added, dropped and added again across looks takes the first one's values. | True by reading. The count of a table's columns now changes only once the stream has passed it, so the gap shows. No case forces that timing. |
+| A look waits only for the latest transaction. | It is I-7. |
+| `lag_seconds` is reset at a position that may be 4 s old. | True by reading. It is now the time at which that position was asked for, which is every second. |
+| `idle_session_timeout` and `transaction_timeout` end a source's connections. | The first was shown, and has a case. Both are now switched off in its sessions. |
+| A rival moves the slot between its check and the stream's start. | No: it is checked again while the stream holds it. |
+
+The random test found a needless copy in the first fix: a new partition's first row was missed because a transaction that had yet to arrive had changed it. The commit now waits for the stream.
+It then passed 80 rounds on each of six other seeds, two each with PostgreSQL 14, 15 and 18, which checked 16,410 reads. Both of its short runs fail on `1cfe6aed`.

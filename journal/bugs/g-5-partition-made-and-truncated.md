@@ -10,4 +10,4 @@
 
 **Test.** `a_partition_that_is_made_and_truncated_together_is_empty`, and the other cases of G-5.
 
-**Cost.** One query when a transaction fills a partition that it has made. A copy, if it deletes that first row or writes it under a savepoint, or if a later change to it has yet to arrive.
+**Cost.** One query when a transaction fills a partition that it has made. A copy, if it deletes that first row or writes it under a savepoint, or if a later change to it lies far ahead in a backlog.

@@ -1,9 +1,9 @@
 """DDL that leaves little trace in PostgreSQL's catalog or stream, and everyday DDL that must not be taken for it."""
 
-from harness import case, until
+from harness import Cluster, case, until
 from pgsource_cases import PARTITIONED, TWO_PARTITIONS, WITH_ENUM, catch_up, mirrored
 from source_history import published
-from sources import expect_mirror, rows
+from sources import Origin, expect_mirror, rows
 
 PLAIN = "CREATE TABLE t (id varchar(9) PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'old'), (2, 'old')"
 FULL = f"{PLAIN}; ALTER TABLE t REPLICA IDENTITY FULL"
@@ -105,6 +105,24 @@ def columns_that_change_during_a_pause_need_no_copy():
     steps = "ADD x int DEFAULT 7", "RENAME x TO y", "DROP y"
     write = "UPDATE t SET v = v || '!' WHERE id = '1'"
     while_paused(PLAIN, *([write, f"ALTER TABLE t {step}", *last] for last in ([], [write]) for step in steps), needs_copy=False)
+
+
+@case
+def a_new_column_behind_a_backlog_that_fits_no_commit_needs_no_copy():
+    with Origin() as origin, Cluster("--set", "txn.max_transaction_bytes=8MiB") as cluster:
+        owner, client = origin.owner(), cluster.connect()
+        owner.execute(PARTITIONED)
+        client.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR ALL TABLES")
+        expect_mirror(client, owner, "t")
+        before = published(origin)
+        client.execute("ALTER SOURCE s PAUSE")
+        owner.execute("CREATE TABLE t1 PARTITION OF t DEFAULT")
+        for first in range(100, 30_000, 100):
+            owner.execute(f"INSERT INTO t SELECT generate_series({first}, {first + 99}), repeat('x', 1000)")
+        owner.execute("ALTER TABLE t ADD x int DEFAULT 7")
+        client.execute("ALTER SOURCE s RESUME")
+        expect_mirror(client, owner, "(SELECT count(*), sum(x) FROM t) v")
+        assert published(origin) == before, "it was copied again"
 
 
 def together(client, *tables):

@@ -8,7 +8,9 @@ import signal
 import subprocess
 import time
 
-from harness import Cluster, case, happens, outcome, until
+import psycopg
+
+from harness import SILT, Cluster, at_the_end, case, happens, outcome, until
 from sources import Origin, expect_mirror, leftovers, state
 
 EAGER = ("--set", "fold.checkpoint_interval=1s")
@@ -234,7 +236,7 @@ def a_run_that_wakes_after_its_source_is_dropped_leaves_no_slot():
     with Origin() as origin, Cluster() as cluster:
         owner, client = origin.owner(), cluster.connect()
         owner.execute("CREATE TABLE t (id int PRIMARY KEY)")
-        # The lock holds the run just before it makes its slot.
+        # The lock holds the run just before it makes its publication and its slot.
         with owner.transaction():
             owner.execute("LOCK t IN SHARE MODE")
             client.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR ALL TABLES")
@@ -244,8 +246,8 @@ def a_run_that_wakes_after_its_source_is_dropped_leaves_no_slot():
             at = [node["name"] for node in nodes].index(name)
             client = cluster.connect(1 - at)
             cluster.signal(nodes[at], signal.SIGSTOP)
-        until(lambda: outcome(client, "DROP SOURCE IF EXISTS s") == "DROP SOURCE")
-        until(lambda: outcome(client, "SELECT name FROM silt.sources") == [], 120)
+            until(lambda: outcome(client, "DROP SOURCE IF EXISTS s") == "DROP SOURCE")
+            until(lambda: outcome(client, "SELECT name FROM silt.sources") == [], 120)
         # It must not learn from the log that its claim is gone.
         others = cluster.nodes("log")
         for node in others:
@@ -269,3 +271,53 @@ def a_short_idle_session_timeout_does_not_disturb_a_source():
             return first and not happens(lambda: origin.ask(senders) != first, 8)
 
         assert happens(stays_connected, 40), f"it is {state(client)}"
+
+
+def start_elsewhere(folder, store, port):
+    """Starts the nodes of a stopped cluster's folder at other addresses, and returns a client."""
+    join = ",".join(f"127.0.0.1:{port + at}" for at in range(3))
+    for at, name in enumerate(["log-1", "log-2", "log-3", "delta-1", "delta-2", "query-1"]):
+        line = f"node --role {name[:-2]} --name {name} --data-dir {folder}/{name} --store {store} --join {join} --memory 1GiB"
+        line += f" --listen 127.0.0.1:{port + at} --http-listen 127.0.0.1:{port + 10 + at}"
+        line += f" --sql-listen 127.0.0.1:{port + 20} --console-listen off --source-key-file {folder}/source.key" * (at == 5)
+        at_the_end.callback(subprocess.Popen([SILT, *line.split()], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL).kill)
+    clients = []
+
+    def has_connected():
+        with contextlib.suppress(psycopg.OperationalError):
+            clients.append(psycopg.connect(f"postgresql://silt@127.0.0.1:{port + 20}/silt", autocommit=True))
+        return clients and outcome(clients[-1], "SELECT name FROM silt.sources") == [("s",)]
+
+    until(has_connected, 120)
+    return clients[-1]
+
+
+@case
+def a_copy_of_a_cluster_pauses_its_source_and_then_makes_its_own_slot():
+    with mirrored() as (origin, cluster, _):
+        before, copy = published(origin), f"{cluster.dir}-copy"
+        cluster.silt("down")
+        shutil.copytree(cluster.dir, copy)
+        at_the_end.callback(shutil.rmtree, copy, ignore_errors=True)
+        twin = start_elsewhere(copy, f"{copy}/store", cluster.options[1] + 800)
+        assert happens(lambda: state(twin)[0] == "paused", 60), f"the copy's source is {state(twin)}"
+        assert "RESUME" in state(twin)[1], f"it says {state(twin)}"
+        twin.execute("ALTER SOURCE s RESUME")
+        cluster.up()
+        for key, client in enumerate([twin, cluster.connect()], 1):
+            follow(origin, client, f"INSERT INTO t VALUES ({key})")
+        twin.execute("DROP SOURCE s")
+        until(lambda: outcome(twin, "SELECT name FROM silt.sources") == [])
+        follow(origin, client, "INSERT INTO t VALUES (3)")
+        assert published(origin) == before and len(leftovers(origin)) == 2, "the original was copied again, or the copy has left a slot"
+
+
+@case
+def a_cluster_that_moves_to_other_addresses_keeps_its_slot():
+    with mirrored() as (origin, cluster, _):
+        before, moved = published(origin), f"{cluster.dir}-moved"
+        cluster.silt("down")
+        shutil.copytree(cluster.dir, moved)
+        at_the_end.callback(shutil.rmtree, moved, ignore_errors=True)
+        follow(origin, start_elsewhere(moved, f"{cluster.dir}/store", cluster.options[1] + 800), "INSERT INTO t VALUES (1)")
+        assert published(origin) == before, "it was copied again"

@@ -37,7 +37,15 @@ pub(crate) struct Doubts {
 struct FirstRow {
     partition: u32,
     transaction: u32,
-    has_outlived_transaction: bool,
+    fate: RowFate,
+}
+
+/// Whether a row was still there at the end of its transaction, as far as the stream does not say otherwise.
+#[derive(PartialEq)]
+enum RowFate {
+    Unknown,
+    Survived,
+    Missed,
 }
 
 fn key_of(table: &OriginTable, row: &SentRow) -> Vec<Bytes> {
@@ -78,7 +86,7 @@ impl Doubts {
             && !change.is_insert
         {
             if self.first_rows[at].transaction != transaction {
-                self.first_rows[at].has_outlived_transaction = true;
+                self.first_rows[at].fate = RowFate::Survived;
             } else if change.new.is_some_and(|row| key_of(table, row) == key) {
                 self.untouched.insert(key, at);
             }
@@ -87,39 +95,52 @@ impl Doubts {
             && !self.first_rows.iter().any(|it| it.partition == partition)
         {
             self.untouched.extend(change.new.map(|row| (key_of(table, row), self.first_rows.len())));
-            self.first_rows.push(FirstRow { partition, transaction, has_outlived_transaction: false });
+            self.first_rows.push(FirstRow { partition, transaction, fate: RowFate::Unknown });
         }
     }
 
-    /// Why the table needs a new copy, if it does. The look that `found` it must see all the transactions that were noted.
-    pub async fn settle(
-        self,
+    /// Looks for the first rows that may have been truncated. Returns whether it has missed one, which a change that is yet to come
+    /// may still account for. The look that `found` the table must see all the transactions that were noted, here and below.
+    pub async fn seek_first_rows(
+        &mut self,
         origin: &mut OriginConnection,
         found: &FoundTable,
         visibility: &Visibility,
-    ) -> Result<Option<&'static str>> {
-        for ((ty, label), &transaction) in &self.labels {
-            let Some(labels) = found.enums.get(ty).map(|it| &it.named_by) else { continue };
-            if labels.get(label).is_none_or(|&namer| visibility.is_since(namer, transaction)) {
-                return Ok(Some("has an enum whose labels have been renamed"));
-            }
-        }
-        let keys: BTreeMap<_, _> = self.untouched.into_iter().map(|(key, at)| (at, key)).collect();
-        for (at, row) in self.first_rows.iter().enumerate() {
-            let Ok(place) = found.table.partitions.binary_search_by_key(&row.partition, |it| it.oid) else {
-                return Ok(Some("has had a partition removed"));
-            };
+    ) -> Result<bool> {
+        let keys = BTreeMap::from_iter(self.untouched.iter().map(|(key, &at)| (at, key)));
+        let mut has_missed = false;
+        for (at, row) in self.first_rows.iter_mut().enumerate() {
+            let place = found.table.partitions.binary_search_by_key(&row.partition, |it| it.oid);
+            let (RowFate::Unknown, Ok(place)) = (&row.fate, place) else { continue };
             // Only the transaction that makes a partition can empty it and leave it the same file.
             let maker = found.table.partitions[place].attached_by;
-            if row.has_outlived_transaction || !visibility.is_since(maker, row.transaction) {
-                continue;
-            }
-            match keys.get(&at) {
-                Some(key) if row.is_there(origin, found, key, maker).await? => {}
-                _ => return Ok(Some("has a new partition that may have been emptied")),
-            }
+            row.fate = match keys.get(&at) {
+                _ if !visibility.is_since(maker, row.transaction) => RowFate::Survived,
+                Some(key) if row.is_there(origin, found, key, maker).await? => RowFate::Survived,
+                _ => RowFate::Missed,
+            };
+            has_missed |= row.fate == RowFate::Missed;
         }
-        Ok(None)
+        Ok(has_missed)
+    }
+
+    /// Why the table needs a new copy, if it does.
+    pub fn staleness(&self, found: &FoundTable, visibility: &Visibility) -> Option<&'static str> {
+        let is_renamed = |((ty, label), &transaction): (&(u32, Bytes), &u32)| {
+            let Some(labels) = found.enums.get(ty).map(|it| &it.named_by) else { return false };
+            labels.get(label).is_none_or(|&namer| visibility.is_since(namer, transaction))
+        };
+        let is_removed =
+            |row: &FirstRow| found.table.partitions.binary_search_by_key(&row.partition, |it| it.oid).is_err();
+        if self.labels.iter().any(is_renamed) {
+            Some("has an enum whose labels have been renamed")
+        } else if self.first_rows.iter().any(is_removed) {
+            Some("has had a partition removed")
+        } else if self.first_rows.iter().any(|row| row.fate != RowFate::Survived) {
+            Some("has a new partition that may have been emptied")
+        } else {
+            None
+        }
     }
 }
 

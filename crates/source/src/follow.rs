@@ -180,6 +180,7 @@ impl<'a> SlotFollower<'a> {
     async fn reach_goal(&mut self, at_goal: &[FoundTable]) -> Result<Transaction, SourceSetback> {
         self.keep_following().await?;
         self.look_if_behind().await?;
+        Box::pin(self.seek_first_rows()).await?;
         for table in self.tables.values_mut() {
             at_goal.get(table.place).into_iter().for_each(|found| table.reach(&found.table));
         }
@@ -397,7 +398,20 @@ impl<'a> SlotFollower<'a> {
         let mut upcoming = self.tables.values().filter_map(|table| table.upcoming.as_ref());
         let position = if upcoming.any(|it| it.passed_at.is_none()) { self.stamp().await? } else { 0 };
         let upcoming = self.tables.values_mut().filter_map(|table| table.upcoming.as_mut());
-        self.awaited = upcoming.map(|it| *it.passed_at.get_or_insert(position)).max();
+        self.awaited = upcoming.map(|it| *it.passed_at.get_or_insert(position)).max().max(self.awaited);
+        Ok(())
+    }
+
+    /// A new partition's first row that is missing may have been changed since, so the stream is given time to say so.
+    async fn seek_first_rows(&mut self) -> Result<()> {
+        let CatalogWatch { connection, latest, .. } = &mut self.watch;
+        let mut has_missed = false;
+        for FollowedTable { doubts, place, .. } in self.tables.values_mut() {
+            has_missed |= doubts.seek_first_rows(connection, &latest.tables[*place], &latest.visibility).await?;
+        }
+        if has_missed {
+            self.awaited = Some(self.stamp().await?);
+        }
         Ok(())
     }
 
@@ -414,11 +428,11 @@ impl<'a> SlotFollower<'a> {
     /// Call it between two of PostgreSQL's transactions, once a look has seen them all.
     async fn prepare_commit(&mut self) -> Result<(), SourceSetback> {
         let (mut stale, mut changed) = (Vec::new(), Vec::new());
-        let CatalogWatch { connection, latest, .. } = &mut self.watch;
+        let latest = &self.watch.latest;
         for table in self.tables.values_mut() {
             let place = table.place;
             let doubts = std::mem::take(&mut table.doubts);
-            let why = doubts.settle(connection, &latest.tables[place], &latest.visibility).await?;
+            let why = doubts.staleness(&latest.tables[place], &latest.visibility);
             stale.extend(why.map(|why| (place, why)));
             let known = &self.applier.run.source.tables[place].origin;
             changed.extend(table.shape_at(known, self.received).map(|found| (place, found)));
@@ -439,6 +453,7 @@ impl<'a> SlotFollower<'a> {
     /// Commits what has been received, unless the look for that finds DDL to wait for.
     async fn commit(&mut self) -> Result<(), SourceSetback> {
         self.look_if_behind().await?;
+        Box::pin(self.seek_first_rows()).await?;
         self.await_ddl().await?;
         if !self.can_commit() {
             return Ok(());

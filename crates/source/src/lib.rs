@@ -20,6 +20,7 @@ mod copy_rows;
 mod doubts;
 mod follow;
 mod followed;
+mod home;
 mod install;
 mod kafka;
 mod look;

@@ -19,7 +19,7 @@ use crate::postgres::connection::OriginConnection;
 use crate::postgres::inspect::{ServerIdentity, identify};
 use crate::postgres::slot::{self, SlotState};
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow, is_lasting};
-use crate::{kafka, mysql, rewrite, shards};
+use crate::{home, kafka, mysql, rewrite, shards};
 
 /// Lets this query node run sources. It must keep polling what this returns.
 pub fn serve(
@@ -45,6 +45,9 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
     let mut run = SourceRun { node, claim, source, position, needs_pieces: false, witness: Vec::new() };
     run.progress(|progress| progress.rows_copied = 0);
     run.note_current(run.source.current_at);
+    if run.source.kind() == SourceKind::Postgres {
+        home::disown_if_copied(&mut run).boxed().await?;
+    }
     match run.source.state {
         SourceState::Dropping => return clean_up(&mut run, owns_slot).await,
         SourceState::Failed => {}
@@ -60,7 +63,7 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
             };
             run.report(SourceState::Paused, Some(why.into())).await?;
         }
-        SourceState::Paused => run.report(SourceState::Paused, None).await?,
+        SourceState::Paused => run.report(SourceState::Paused, run.source.error.clone()).await?,
         SourceState::Running => {
             let Err(error) = mirror(&mut run).boxed().await;
             run.progress(|progress| progress.rows_copied = 0);

@@ -87,6 +87,11 @@ pub enum SourceEvent {
     Rewrites(Vec<ShardRewrite>),
     /// The source is to remove what `ShardHidden` has hidden in its tables, whoever wrote that.
     PartsAdopted,
+    /// The slot and the publication may be another cluster's. The source pauses, and has another name for its own.
+    Disowned {
+        publication: String,
+        why: String,
+    },
 }
 
 impl SourceDdl {
@@ -311,6 +316,15 @@ impl SourceDraft<'_> {
             }
             SourceEvent::Timeline(timeline) => {
                 self.source.slot.iter_mut().for_each(|slot| slot.timeline.clone_from(timeline))
+            }
+            SourceEvent::Disowned { publication, why } => {
+                self.source.publication.clone_from(publication);
+                self.source.abandon_slot();
+                self.drop_copies();
+                if self.source.state != SourceState::Dropping {
+                    self.source.state = SourceState::Paused;
+                    self.source.error = Some(why.clone());
+                }
             }
             SourceEvent::SlotAbandoned => self.source.abandon_slot(),
             SourceEvent::Stale(places) => {
