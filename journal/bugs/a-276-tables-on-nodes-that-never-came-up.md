@@ -4,6 +4,10 @@
 
 **Cause.** The scheduler waited for a `starting` node for ever.
 
-**Open.** Counting such a node as lost mends the case, but has yet to pass the whole simulation.
+**Fix.** One that has never caught up and reports that it lacks the store counts as down, and its tablets move after a sixth of `fold.lost_after`. With the whole of that, the case took 97 s.
 
 **Test.** The cases of A-276.
+
+**Cost.** None.
+
+**Not changed.** A new table is still placed on such nodes, and waits until they count as lost.

@@ -16,7 +16,7 @@ use crate::plan::placement::{self, DeltaNodes, REPLICAS, TabletActivity};
 use crate::{Context, FoldSettings};
 
 const PROPOSALS_AT_ONCE: usize = 32;
-/// A node that is of the cluster that this one was restored from holds no rows. So it counts as lost this much sooner.
+/// A node that is [stranded], or is of the cluster that this one was restored from, holds no rows. So it counts as lost this much sooner.
 const EMPTY_NODE_PATIENCE_DIVISOR: u32 = 6;
 
 /// When each tablet was first seen to have a replica to spare.
@@ -71,7 +71,7 @@ async fn place(
     let Context { log, delta, settings, .. } = context;
     let snapshot = log.snapshot().await?;
     let catalog = &*snapshot.catalog;
-    let fleet = fleet(context, catalog, down_since);
+    let fleet = fleet(context, catalog, &stranded(context, catalog).await?, down_since);
     // If the last round found nothing to move, neither will this one, unless nodes or tablets have changed or it is
     // time to check the balance again.
     if let Some((seen, same)) = settled.take()
@@ -131,12 +131,30 @@ fn replicas(catalog: &Catalog, tablet: TabletId) -> Option<&[NodeName]> {
     Some(&catalog.tablets.get(&tablet)?.replicas)
 }
 
-fn fleet(context: &Context, catalog: &Catalog, down_since: &mut BTreeMap<NodeName, Instant>) -> DeltaNodes {
-    let is_down = |member: &Member| member.state == MemberState::Down;
+/// The delta nodes that have yet to catch up with the log, and cannot, since they do not reach the store. They count as down.
+async fn stranded(context: &Context, catalog: &Catalog) -> Result<BTreeSet<NodeName>> {
+    let is_starting = |member: &Member| member.role == Role::Delta && member.state == MemberState::Starting;
+    if !catalog.members.values().any(|member| is_starting(member)) {
+        return Ok(BTreeSet::new());
+    }
+    let reports = context.log.reports().await?.members.into_iter();
+    Ok(reports
+        .filter(|it| it.lacks_store && it.delta.is_none() && is_starting(&it.member))
+        .map(|it| it.member.name)
+        .collect())
+}
+
+fn fleet(
+    context: &Context,
+    catalog: &Catalog,
+    stranded: &BTreeSet<NodeName>,
+    down_since: &mut BTreeMap<NodeName, Instant>,
+) -> DeltaNodes {
+    let is_down = |member: &Member| member.state == MemberState::Down || stranded.contains(&member.name);
     down_since.retain(|name, _| catalog.members.get(name).is_some_and(|member| is_down(member)));
     let mut fleet = DeltaNodes::default();
     for member in catalog.members_with(Role::Delta) {
-        let holds_nothing = catalog.is_inherited(&member.name);
+        let holds_nothing = catalog.is_inherited(&member.name) || stranded.contains(&member.name);
         let patience = context.settings.lost_after / if holds_nothing { EMPTY_NODE_PATIENCE_DIVISOR } else { 1 };
         let mut is_lost = || down_since.entry(member.name.clone()).or_insert_with(Instant::now).elapsed() >= patience;
         match member.state {
