@@ -192,8 +192,11 @@ def an_index_that_pandas_keeps_in_the_footer_is_a_column():
         it.expect([(5,), (6,), (8,), (9,)], files, "(v INT)", "--columns", "v")
         many = range(10, 30010, 3)
         it.expect(sorted(((n, n) for n in many), key=repr), {"a.parquet": with_range_index(many, "id", 10, 30010, 3)}, "(id SERIAL PRIMARY KEY, v INT)")
-        for index in ((None, 0, 2, 1), ("id", 0, 9, 1), ("v", 5, 7, 1)):
+        for index in ((None, 0, 2, 1), ("v", 5, 7, 1)):
             it.expect([(5,), (6,)], {"a.parquet": with_range_index([5, 6], *index)}, None)
+        part = {"a.parquet": with_range_index([5, 6], "id", 0, 9, 1)}
+        it.expect(Refusal('index "id"', "--columns"), part, None)
+        it.expect([(5,), (6,)], part, "(v INT)", "--columns", "v")
 
 
 @case
