@@ -298,6 +298,24 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-262: Records that expired during the copy after a `TRUNCATE` were missed](bugs/a-262-a-gap-in-a-truncates-copy.md)
 - [A-265: Many Kafka shards with large batches took a node past its memory](bugs/a-265-unpacked-batches-fill-a-node.md)
 - [A-266: A `RECOPY` never ended while another table was often truncated](bugs/a-266-truncates-restart-a-copy.md)
+- [C-31: Another user of the machine can stop the log](bugs/c-31-any-local-user-is-obeyed.md)
+- [E-1: After `REASSIGN OWNED`, the old owner can still undrop a table](bugs/e-1-reassign-owned-misses-dropped-tables.md)
+- [E-2: Dropping a table undoes a `REVOKE` on its schema](bugs/e-2-drop-undoes-revoke-of-schema.md)
+- [E-3: In the past, a view runs its new owner's query with its old owner's rights](bugs/e-3-view-lends-former-owners-rights.md)
+- [E-4: A `REVOKE` does not reach a view that asks `pg_has_role`](bugs/e-4-lost-role-opens-a-view.md)
+- [E-5: `UNDROP` undoes a `REVOKE` and a `DROP OWNED`](bugs/e-5-undrop-undoes-revoke.md)
+- [E-6: After a source's new copy, `VACUUM FULL` names no snapshot or clone](bugs/e-6-notice-forgets-a-copied-mirror.md)
+- [E-7: A materialized view leaks the groups that it hides](bugs/e-7-materialized-view-leaks-groups.md)
+- [E-8: The `DELETE` that erases a row leaves its key on every log node](bugs/e-8-erased-key-in-the-heat.md)
+- [E-9: A suspended rollup writes a row's value to `node.log`](bugs/e-9-row-in-a-log-file.md)
+- [E-10: After `DROP` and `UNDROP`, the past ignores what was done to the table](bugs/e-10-undropped-table-is-a-stranger.md)
+- [E-11: A view whose owner has lost its table can still be read in the past](bugs/e-11-view-outlives-its-owners-right.md)
+- [E-12: The history shows a password that has spaces round its `=`](bugs/e-12-password-with-spaces.md)
+- [E-13: `current_user` keeps its old name after `ALTER ROLE … RENAME`](bugs/e-13-current-user-after-a-rename.md)
+- [H-2: `RESTORE TABLE` after a swap puts back another table's rows](bugs/h-2-a-name-means-another-table.md)
+- [H-6: In the past, a view shows rows that it has never shown](bugs/h-6-a-view-means-something-else.md)
+- [H-16: After `RESTORE TABLE` from a namesake, `VACUUM FULL` does not name the table's clones](bugs/h-16-notice-forgets-clones.md)
+- [I-10: A log node that is refused for its store has already displaced the running one](bugs/i-10-refused-node-displaces-another.md)
 - [C-3: A delete that compaction had forgotten was missed](bugs/c-3-a-forgotten-delete.md)
 - [C-4: Deleted rows came back after a crash of Kafka Connect](bugs/c-4-repeats-bring-rows-back.md)
 - [C-8: A Kafka shard's older rows lacked a new column's default](bugs/c-8-a-shard-lacks-a-default.md)

@@ -4,7 +4,7 @@
 
 **How it showed.** The error of a cast quoted the value, which stayed after the row was erased.
 
-**Cause.** The whole error was logged.
+**Cause.** The whole error was logged. So was that of a source which stopped at a row.
 
 **Fix.** `Error::without_values` gives only the SQLSTATE of an error that users' data can cause. The system table still has the text.
 

@@ -1,9 +1,11 @@
 """One rule says what a name means in the past, and who may read it there. Each case asks for the right answer, not just for no leak."""
 
+import pathlib
 import time
 
 from access_cases import ERASED, files_with_the_row, run
-from harness import Cluster, case, outcome
+from harness import Cluster, case, outcome, until
+from sources import Origin, state
 
 PAST = "SET silt.as_of = 's'"
 DENIED, MISFIT, ROW = "42501", "55000", [(7, "private")]
@@ -146,7 +148,8 @@ def no_way_of_asking_about_a_lost_right_opens_a_view_in_the_past():
         run(admin, "CREATE VIEW unless AS SELECT * FROM pay WHERE NOT pg_has_role('barred', 'MEMBER'); GRANT SELECT ON unless TO ann; CREATE SNAPSHOT s")
         bob = cluster.connect(user="bob")
         bob.execute(PAST)
-        assert all(outcome(bob, f"TABLE v{n}") == ROW for n in range(len(questions)))
+        for n, question in enumerate(questions):
+            assert (got := outcome(bob, f"TABLE v{n}")) == ROW, f"before any loss, a view that asks {question} gave {got}"
         run(admin, "REVOKE hr FROM bob; ALTER USER bob NOSUPERUSER; GRANT barred TO ann")
         for n, question in enumerate(questions):
             assert (got := outcome(bob, f"TABLE v{n}")) == [], f"a view that asks {question} gave {got}"
@@ -188,3 +191,16 @@ def a_query_for_an_erased_key_does_not_put_it_in_the_log():
             time.sleep(0.5)
         left = files_with_the_row(cluster.nodes("log"), "*")
         assert not left, f"the key is in {left}"
+
+
+@case
+def a_source_that_stops_at_a_row_writes_none_of_it_to_a_log_file():
+    value = "5874897-01-01"
+    with Cluster() as cluster, Origin() as origin:
+        admin = cluster.connect()
+        run(origin.owner(), f"CREATE TABLE t (id INT PRIMARY KEY, born DATE); INSERT INTO t VALUES (1, '{value}')")
+        admin.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR TABLES (t)")
+        until(lambda: state(admin)[0] == "failed")
+        assert value in state(admin)[1]
+        left = [path.parent.name for path in pathlib.Path(cluster.dir).glob("*/node.log") if value in path.read_text()]
+        assert not left, f"the row's value is in {left}"

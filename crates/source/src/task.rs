@@ -94,7 +94,11 @@ async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
         SourceKind::Kafka => format!("stopped: {error}"),
         _ => format!("stopped {place}: {error}. {remedy}"),
     };
-    tracing::error!(source = run.source.name, "a source has {message}");
+    tracing::error!(
+        source = run.source.name,
+        "a source has stopped {place}: {}; silt.sources says more",
+        error.without_values()
+    );
     run.report(SourceState::Failed, Some(message)).await
 }
 
