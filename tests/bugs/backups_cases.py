@@ -254,14 +254,19 @@ def an_undo_outlasts_slow_uploads_control():
 
 
 def restore_in_three_passes(value):
+    """It follows docs/tools.md."""
     with Cluster(*SMALL) as old, Cluster(*SMALL) as new, tempfile.NamedTemporaryFile() as dump:
         url = lambda cluster: f"postgresql://silt@{cluster.nodes('query')[0]['sql']}/silt"
         run(old.connect(), TABLE, ROWS.format(1, 9), f"INSERT INTO t VALUES (0, '{value}')", "ALTER TABLE t ADD CHECK (v <> '') NOT VALID")
         subprocess.run([dumps.PG + "pg_dump", "-Fc", "-f", dump.name, url(old)], check=True)
-        for section in "pre-data", "post-data", "data":
-            subprocess.run([dumps.PG + "pg_restore", "--section", section, "-d", url(new), dump.name], check=False)
+        items = subprocess.check_output([dumps.PG + "pg_restore", "-l", dump.name], text=True).splitlines(keepends=True)
+        for section, has_checks in ("pre-data", False), ("post-data", False), ("data", False), ("post-data", True):
+            chosen = "".join(item for item in items if ("CHECK CONSTRAINT" in item) == has_checks)
+            line = [dumps.PG + "pg_restore", "--section", section, "-L", "/dev/stdin", "-d", url(new), dump.name]
+            subprocess.run(line, input=chosen, text=True, check=True)
         got = outcome(new.connect(), "SELECT count(*) FROM t")
-        assert got == [(10,)] or "NOT VALID" in Path("docs/tools.md").read_text(), f"10 rows were dumped, and the table counts {got}"
+        assert got == [(10,)], f"10 rows were dumped, and the table counts {got}"
+        assert outcome(new.connect(), "INSERT INTO t VALUES (10, '')") == "23514", "the check was not restored"
 
 
 @case
