@@ -30,6 +30,9 @@ What comes and goes between two looks is caught by the rows that it sent. Copyin
 **What is still not proved.** Transactions' ids give the order of their first writes, and not of their commits. So two labels that no look has seen can swap names unnoticed, in a transaction that
 began to write before the rows that use them. The other way round, a label looks new once in four billion transactions, which costs a copy.
 
+A later test showed the swap (A-304), and a needless copy when an older transaction uses a new label (A-303). The catalog does not give the order of commits, and each rule that was considered for sparing the copy widened the swap's gap, so none was built.
+It also showed a copy when a partition's first row is changed far ahead of the stream (A-302). Carrying that doubt past a commit would show rows that may have been truncated, and a restart would forget it. All three are open.
+
 ## What it costs
 
 The delay from PostgreSQL's commit until a query sees the row, for 500 inserts. The source had 20 tables, and another client updated one row every 2 ms or so.

@@ -1,5 +1,11 @@
 """Many sources feed one table."""
 
+import contextlib
+import select
+import socket
+import socketserver
+import threading
+
 import psycopg
 
 from harness import Cluster, case, happens, outcome, until
@@ -87,6 +93,24 @@ def shards_that_begin_and_migrate_together_agree():
                 shards.expect(name, columns)
 
 
+def hold_at(port, marker, released):
+    """Gives the port of a relay, in which a connection that meets the marker waits for that event."""
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)) as far:
+                others, recent = {self.request: far, far: self.request}, b""
+                while data := (ready := select.select(list(others), [], [])[0][0]).recv(1 << 16):
+                    if marker in (recent := recent[-len(marker) :] + data):
+                        released.wait()
+                    others[ready].sendall(data)
+
+    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay)
+    server.daemon_threads = True
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return server.server_address[1]
+
+
 @case
 def a_large_shard_appears_all_at_once():
     with Origin() as origin, Cluster("--set", "txn.max_transaction_bytes=4MiB") as cluster:
@@ -107,13 +131,22 @@ def a_large_shard_appears_all_at_once():
 
         before = [[(3,)], [(3,)], [(0,)], [(3,)]]
         assert all(answers(client) == before for _ in range(8))
+        released = threading.Event()
+        port = hold_at(origin.port, b"{{1}}", released)
+        shards.urls["b"] = shards.urls["b"].replace(f":{origin.port}/", f":{port}/")
         shards.create("b")
-        until(lambda: state(client, "b")[0] == "failed")
-        assert outcome(client, "SELECT live_rows > 8000 FROM silt.tables") == [(True,)]
+        until(lambda: outcome(client, "SELECT live_rows > 8000 FROM silt.tables") == [(True,)])
         assert answers(client) == before, f"a part of the shard is shown: {answers(client)}"
         assert outcome(client, "CREATE TABLE twin CLONE t") == "55000", "a part of the shard was cloned"
         old.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT FROM t")
 
+        def is_part_gone():
+            assert answers(client) == before, f"a part of the failed shard is shown: {answers(client)}"
+            return outcome(client, "SELECT live_rows FROM silt.tables") == [(3,)]
+
+        released.set()
+        until(lambda: state(client, "b")[0] == "failed")
+        until(is_part_gone)
         b.execute("DELETE FROM t WHERE id % 2 = 0")
         client.execute("ALTER SOURCE b RESUME")
         shards.expect("b", "n, id, body, list")

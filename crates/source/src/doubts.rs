@@ -16,7 +16,7 @@ use silt_core::catalog::OriginTable;
 use silt_sql::types::input::array_items;
 
 use crate::postgres::connection::OriginConnection;
-use crate::postgres::describe::FoundTable;
+use crate::postgres::describe::{FoundTable, LabelNesting};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::postgres::visibility::Visibility;
 
@@ -53,22 +53,53 @@ fn key_of(table: &OriginTable, row: &SentRow) -> Vec<Bytes> {
     values.map(|(_, value)| if let SentValue::Text(text) = value { text.clone() } else { Bytes::new() }).collect()
 }
 
+/// The items that are not null, in an array of any number of dimensions.
+fn items_of(array: &[u8]) -> Vec<Bytes> {
+    let array = String::from_utf8_lossy(array);
+    let flattened = |_| {
+        let items = array.split_once('{').unwrap_or_default().1.replace(['{', '}'], "");
+        array_items(&format!("{{{items}}}"))
+    };
+    array_items(&array).or_else(flattened).into_iter().flatten().flatten().map(Bytes::from).collect()
+}
+
+/// The finite bounds of a range or a multirange. PostgreSQL quotes one that has punctuation, and doubles its quotes and backslashes.
+fn bounds_of(ranges: &[u8]) -> Vec<Bytes> {
+    let (mut bounds, mut bound, mut is_quoted) = (Vec::new(), None::<Vec<u8>>, false);
+    let mut bytes = ranges.strip_prefix(b"{").unwrap_or(ranges).iter().copied().peekable();
+    while let Some(byte) = bytes.next() {
+        let is_doubled = is_quoted && matches!(byte, b'"' | b'\\') && bytes.next_if_eq(&byte).is_some();
+        if byte == b'"' && !is_doubled {
+            is_quoted = !is_quoted;
+            bound.get_or_insert_default();
+        } else if !is_quoted && b"[(,)]".contains(&byte) {
+            bounds.extend(bound.take().map(Bytes::from));
+        } else {
+            bound.get_or_insert_default().push(byte);
+        }
+    }
+    bounds
+}
+
 impl Doubts {
-    pub fn note_label(&mut self, ty: u32, label: Bytes, transaction: u32) {
+    fn note_label(&mut self, ty: u32, label: Bytes, transaction: u32) {
         let oldest = self.labels.entry((ty, label)).or_insert(transaction);
         if (transaction.wrapping_sub(*oldest) as i32) < 0 {
             *oldest = transaction;
         }
     }
 
-    pub fn note_labels(&mut self, ty: u32, array: &[u8], transaction: u32) {
-        let array = String::from_utf8_lossy(array);
-        let flattened = |_| {
-            let items = array.split_once('{').unwrap_or_default().1.replace(['{', '}'], "");
-            array_items(&format!("{{{items}}}"))
-        };
-        for label in array_items(&array).or_else(flattened).into_iter().flatten().flatten() {
-            self.note_label(ty, label.into(), transaction);
+    pub fn note_labels(&mut self, ty: u32, value: Bytes, nesting: LabelNesting, transaction: u32) {
+        if nesting.in_array {
+            for item in items_of(&value) {
+                self.note_labels(ty, item, LabelNesting { in_array: false, ..nesting }, transaction);
+            }
+        } else if nesting.in_ranges {
+            for bound in bounds_of(&value) {
+                self.note_label(ty, bound, transaction);
+            }
+        } else {
+            self.note_label(ty, value, transaction);
         }
     }
 
@@ -90,6 +121,13 @@ impl Doubts {
             } else if change.new.is_some_and(|row| key_of(table, row) == key) {
                 self.untouched.insert(key, at);
             }
+        }
+        // A row that an update gives the key of a first row is another row.
+        if !self.untouched.is_empty()
+            && let [Some(old), Some(new)] = [change.old, change.new].map(|row| row.map(|row| key_of(table, row)))
+            && old != new
+        {
+            self.untouched.remove(&new);
         }
         if let Some(partition) = partition
             && !self.first_rows.iter().any(|it| it.partition == partition)
@@ -169,5 +207,17 @@ impl FirstRow {
             sql += &format!(" AND format('%s', {}) = {text}", escape_identifier(&column.name));
         }
         Ok(!origin.query::<0>(&format!("{sql} LIMIT 1")).await?.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bounds_are_read_as_postgresql_spells_them() {
+        assert!(["empty", "{}", "(,)"].iter().all(|range| bounds_of(range.as_bytes()).is_empty()));
+        assert_eq!(bounds_of(b"{(,a],[{b},empty)}"), ["a", "{b}", "empty"]);
+        assert_eq!(bounds_of(br#"["","""a, \\b]"]"#), ["", r#""a, \b]"#]);
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use silt_core::catalog::{OriginTable, SourceOptions};
 
 use crate::doubts::{Doubts, NotedChange};
-use crate::postgres::describe::FoundTable;
+use crate::postgres::describe::{FoundTable, LabelNesting};
 use crate::postgres::pgoutput::{SentShape, SentValue};
 use crate::verdict;
 
@@ -24,8 +24,8 @@ pub(crate) struct FollowedTable {
     pub is_checked: bool,
     /// Under `REPLICA IDENTITY FULL`, the stream does not tell whether a table has its key.
     has_keyless_rows: bool,
-    /// The place of each column that holds an enum, and whether in an array.
-    enum_columns: Vec<(usize, bool)>,
+    /// The place of each column that holds an enum.
+    enum_columns: Vec<(usize, LabelNesting)>,
     pub upcoming: Option<UpcomingDdl>,
     pub doubts: Doubts,
 }
@@ -109,7 +109,7 @@ impl FollowedTable {
         }
         let columns = known.columns.iter().enumerate();
         self.enum_columns =
-            columns.filter_map(|(at, it)| Some((at, latest.enums.get(&it.type_oid)?.is_array))).collect();
+            columns.filter_map(|(at, it)| Some((at, latest.enums.get(&it.type_oid)?.nesting))).collect();
         self.is_checked = true;
         Ok(())
     }
@@ -126,13 +126,11 @@ impl FollowedTable {
             return Err("has had a partition with another key");
         }
         self.doubts.note_change(known, change, partition.map(|(oid, _)| oid), transaction);
-        for &(at, is_array) in &self.enum_columns {
+        for &(at, nesting) in &self.enum_columns {
             let ty = known.columns[at].type_oid;
             for row in change.old.into_iter().chain(change.new) {
-                match row.get(at) {
-                    Some(SentValue::Text(array)) if is_array => self.doubts.note_labels(ty, array, transaction),
-                    Some(SentValue::Text(label)) => self.doubts.note_label(ty, label.clone(), transaction),
-                    _ => {}
+                if let Some(SentValue::Text(value)) = row.get(at) {
+                    self.doubts.note_labels(ty, value.clone(), nesting, transaction);
                 }
             }
         }

@@ -72,12 +72,15 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
                 return Err(error);
             }
             stop(&mut run, &error).await?;
+            run.reread().await?;
+            if !run.source.rewrites.is_empty() {
+                // Pieces of this run may still be on their way, and only a new claim shuts them out.
+                return Err(Error::retry("a shard has stopped, and its next run removes what it has left"));
+            }
+            return std::future::pending().await;
         }
     }
-    // One that has failed may have let go of a table, but only by an `ALTER SOURCE`, after which it has settled.
-    if run.source.state == SourceState::Paused {
-        rewrite::settle(&mut run).await?;
-    }
+    rewrite::settle(&mut run).await?;
     // ALTER SOURCE or DROP SOURCE ends this run.
     std::future::pending().await
 }

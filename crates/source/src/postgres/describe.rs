@@ -36,9 +36,16 @@ pub(crate) struct FoundTable {
 
 #[derive(Clone, PartialEq)]
 pub(crate) struct FoundEnum {
-    pub is_array: bool,
+    pub nesting: LabelNesting,
     /// For each label, the transaction that gave it that name.
     pub named_by: BTreeMap<Bytes, u32>,
+}
+
+/// What a column's values have around their labels. If they have both, the array is outermost.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct LabelNesting {
+    pub in_array: bool,
+    pub in_ranges: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -185,9 +192,9 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
                 WHEN 'd' IN (b.typtype, e.typtype) THEN 'has a domain inside a domain or an array, which is not supported' END,
             (SELECT string_agg(format('%s=%s %1$s@%3$s', oid, md5(enumlabel), xmin), ' ' ORDER BY oid) FROM pg_enum WHERE enumtypid = v.oid),
             f.text, f.is_unsure,
-            CASE WHEN 'e' IN (b.typtype, e.typtype) THEN (SELECT coalesce(json_object_agg(enumlabel, xmin::text::bigint), '{{}}')
+            CASE WHEN (SELECT typtype FROM pg_type WHERE oid = v.oid) = 'e' THEN (SELECT coalesce(json_object_agg(enumlabel, xmin::text::bigint), '{{}}')
                 FROM pg_enum WHERE enumtypid = v.oid) END,
-            e.oid IS NOT NULL,
+            e.oid IS NOT NULL, coalesce(e.typtype, b.typtype) IN ('r', 'm'),
             CASE WHEN v.oid = 'money'::regtype THEN (SELECT reset_val FROM pg_settings WHERE name = 'lc_monetary') END
         FROM tree JOIN pg_class c ON c.oid = tree.oid AND attached_by IS NULL {KEY_OF_C}
             JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
@@ -217,6 +224,7 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
         is_unsure,
         named_by,
         is_array,
+        is_range,
         money_locale,
     ] in origin.query_prepared(sql).await?
     {
@@ -245,7 +253,8 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
         if !named_by.is_empty() {
             let named_by: BTreeMap<String, u32> = serde_json::from_str(&named_by).map_err(|_| malformed())?;
             let named_by = named_by.into_iter().map(|(label, namer)| (label.into(), namer)).collect();
-            found.enums.insert(number(&ty)?, FoundEnum { is_array: is_array == "t", named_by });
+            let nesting = LabelNesting { in_array: is_array == "t", in_ranges: is_range == "t" };
+            found.enums.insert(number(&ty)?, FoundEnum { nesting, named_by });
         }
         found.backfills.push(backfill.strip_prefix('=').map(str::to_owned));
         found.unsure_backfills.extend((is_unsure == "t").then_some(at));

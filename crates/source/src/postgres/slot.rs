@@ -52,6 +52,18 @@ pub(crate) enum SlotState {
     Flawed(String),
 }
 
+/// DDL runs the server's event triggers, which may rely on the search path that the user's other sessions have.
+fn with_usual_path(ddl: &str) -> String {
+    format!(
+        r#"SELECT set_config('search_path', coalesce((
+            SELECT substring(setting FROM '=(.*)') FROM pg_db_role_setting, unnest(setconfig) AS setting
+            WHERE starts_with(setting, 'search_path=') AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+                AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+            ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '"$user", public'), true);
+        {ddl}; SET LOCAL search_path = pg_catalog"#
+    )
+}
+
 impl RunSlots {
     /// There is none if there is no publication.
     async fn note(&self, origin: &mut OriginConnection) -> Result<Option<PublicationNote>> {
@@ -80,9 +92,9 @@ impl RunSlots {
 
     fn comment(&self, stamp: u64) -> String {
         let Self { publication, restores, .. } = self;
-        format!(
+        with_usual_path(&format!(
             "COMMENT ON PUBLICATION {publication} IS 'Silt relies on this comment: restores {restores}, stamp {stamp}'"
-        )
+        ))
     }
 
     /// Shuts out the clusters that this one was restored from.
@@ -101,12 +113,24 @@ impl RunSlots {
     pub async fn stamp(&self, origin: &mut OriginConnection) -> Result<Stamp> {
         let [now_micros] = origin.query_one("SELECT (extract(epoch FROM now()) * 1e6)::bigint").await?;
         let number = self.last_stamp(origin).await?.saturating_add(1).max(number(&now_micros)?);
+        self.check_owner(origin).await?;
         let comment = self.comment(number);
         let sql = format!(
             "BEGIN; SET LOCAL synchronous_commit = local; {comment}; SELECT pg_current_wal_insert_lsn(); COMMIT"
         );
-        let [position] = origin.query_one(&sql).await?;
+        let [position] =
+            origin.query_one(&sql).await.map_err(|error| error.context("running COMMENT ON PUBLICATION"))?;
         Ok(Stamp { number, position: parse_position(&position)? })
+    }
+
+    /// PostgreSQL's own error would suggest `OWNER TO`, which cannot be told from other changes of a publication, and so costs a copy.
+    async fn check_owner(&self, origin: &mut OriginConnection) -> Result<()> {
+        let sql = format!(
+            "SELECT format('only its owner can comment on publication %s: GRANT %s TO %I', pubname, pubowner::regrole, current_user)
+            FROM pg_publication WHERE pubname = '{}' AND NOT pg_has_role(pubowner, 'USAGE')",
+            self.publication
+        );
+        origin.query(&sql).await?.pop().map_or(Ok(()), |[remedy]| Err(Error::invalid(SqlState::DATA_EXCEPTION, remedy)))
     }
 
     /// The key of the advisory lock that the source's connections share.
@@ -133,7 +157,7 @@ impl RunSlots {
             return Err(Error::retry("one of its connections is slow to end"));
         }
         self.clear(origin, "").await?;
-        origin.execute(&format!("DROP PUBLICATION IF EXISTS {}", self.publication)).await
+        origin.execute(&with_usual_path(&format!("DROP PUBLICATION IF EXISTS {}", self.publication))).await
     }
 
     pub fn own(&self) -> String {
@@ -191,7 +215,7 @@ impl RunSlots {
         steps.extend(
             added.iter().map(|table| format!("ALTER PUBLICATION {name} ADD TABLE ONLY {}", quoted_name(table))),
         );
-        if steps.is_empty() { Ok(()) } else { origin.execute(&steps.join(";")).await }
+        if steps.is_empty() { Ok(()) } else { origin.execute(&with_usual_path(&steps.join(";"))).await }
     }
 }
 
