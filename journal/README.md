@@ -303,6 +303,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [E-2: Dropping a table undoes a `REVOKE` on its schema](bugs/e-2-drop-undoes-revoke-of-schema.md)
 - [E-3: In the past, a view runs its new owner's query with its old owner's rights](bugs/e-3-view-lends-former-owners-rights.md)
 - [E-4: A `REVOKE` does not reach a view that asks `pg_has_role`](bugs/e-4-lost-role-opens-a-view.md)
+- [A-320: Leaving a role opens the rows that it hid](bugs/a-320-leaving-a-role-opens-rows.md)
+- [A-321: Renaming a role changes the past of a view whose rows name roles](bugs/a-321-a-renamed-role-in-the-past.md)
+- [A-322: A `REVOKE` that takes nothing spoils the undo of other tables](bugs/a-322-an-idle-revoke-spoils-undo.md)
+- [A-323: A copy whose store has the same URL drops the original's backups](bugs/a-323-a-copy-with-the-same-url.md)
+- [A-324: A view of whole rows means something else in the past](bugs/a-324-whole-rows-in-the-past.md)
+- [A-325: A view that bars members by `pg_auth_members` lets a new member read the past](bugs/a-325-catalogs-in-a-view-of-the-past.md)
+- [A-326: After a restore in place, a repeated `TRUNCATE` ends the undo of the first](bugs/a-326-a-truncation-after-a-restore.md)
 - [E-5: `UNDROP` undoes a `REVOKE` and a `DROP OWNED`](bugs/e-5-undrop-undoes-revoke.md)
 - [E-6: After a source's new copy, `VACUUM FULL` names no snapshot or clone](bugs/e-6-notice-forgets-a-copied-mirror.md)
 - [E-7: A materialized view leaks the groups that it hides](bugs/e-7-materialized-view-leaks-groups.md)

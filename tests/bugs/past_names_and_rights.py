@@ -152,7 +152,8 @@ def no_way_of_asking_about_a_lost_right_opens_a_view_in_the_past():
             assert (got := outcome(bob, f"TABLE v{n}")) == ROW, f"before any loss, a view that asks {question} gave {got}"
         run(admin, "REVOKE hr FROM bob; ALTER USER bob NOSUPERUSER; GRANT barred TO ann")
         for n, question in enumerate(questions):
-            assert (got := outcome(bob, f"TABLE v{n}")) == [], f"a view that asks {question} gave {got}"
+            expected = [] if "current_setting" in question else DENIED
+            assert (got := outcome(bob, f"TABLE v{n}")) == expected, f"a view that asks {question} gave {got}"
         expect(cluster, "ann", f"{PAST}; TABLE unless", DENIED)
 
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use silt_core::access::{Access, Acl, SqlRole};
+use silt_core::access::Acl;
 use silt_core::catalog::{Catalog, Checkpoint, Relation, Table, View};
 use silt_core::error::SqlState;
 use silt_core::past::Past;
@@ -68,7 +68,6 @@ pub fn catalog_to_query(past: &mut Past, refit: ViewRefitter) -> Catalog {
         };
         Arc::make_mut(&mut catalog.access).relations.insert(name.clone(), Arc::new(acl));
     }
-    forget_lost_powers(Arc::make_mut(&mut catalog.access), &now.access);
     catalog
 }
 
@@ -108,26 +107,4 @@ fn has_same_columns(today: &Table, then: &Table) -> bool {
         && matched.iter().zip(columns).all(|((new, old), at_its_place)| {
             old.is_some_and(|old| old.id == at_its_place.id && old.name == new.name && old.ty == new.ty)
         })
-}
-
-/// A view may choose its rows by what the system tables say of the reader. So they give each role today's name, and nothing that it has lost.
-fn forget_lost_powers(then: &mut Access, now: &Access) {
-    for (id, old) in &then.roles.clone() {
-        match now.roles.get(id) {
-            Some(new) if new == old => {}
-            Some(new) => {
-                let kept = SqlRole {
-                    is_superuser: old.is_superuser && new.is_superuser,
-                    can_create_roles: old.can_create_roles && new.can_create_roles,
-                    inherits: old.inherits && new.inherits,
-                    member_of: &old.member_of & &new.member_of,
-                    ..SqlRole::clone(new)
-                };
-                then.roles.insert(*id, Arc::new(kept));
-            }
-            // It still owns tables here, but its name may now be another's.
-            None if now.find(&old.name).is_some() => drop(then.roles.remove(id)),
-            None => {}
-        }
-    }
 }

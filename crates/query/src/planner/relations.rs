@@ -84,8 +84,8 @@ struct OpenView {
     bindings: BTreeMap<WrittenName, RelationName>,
 }
 
-/// One of PostgreSQL's catalogs, and whether it has the column `tableoid`.
-type CatalogKey = (RelationName, bool);
+/// One of PostgreSQL's catalogs, whether it has the column `tableoid`, and whether a user's view reads it.
+type CatalogKey = (RelationName, bool, bool);
 
 /// Where the planner finds the things that names refer to. This is all that it knows of the node.
 pub(crate) struct Sources<'a> {
@@ -316,14 +316,24 @@ impl<'a> Relations<'a> {
             _ if stored.is_query_history() && scope.catalog.names.contains_key(&stored) => self
                 .user_relation(&stored, scope)
                 .and_then(|rows| super::own_statements::only(rows, self.settings.role, scope).map_err(from_datafusion)),
-            "silt" => Ok(system::table(declared, &self.sources.system, scope, &self.session.settings)),
+            "silt" => {
+                let present = scope.present.as_ref().filter(|_| self.is_in_users_view());
+                present
+                    .map_or(Ok(()), |now| system::check_rights_shown(name, &scope.catalog, now, self.settings))
+                    .map(|()| system::table(declared, &self.sources.system, scope, &self.session.settings))
+            }
             _ => self.catalog_view(declared),
         })
     }
 
+    fn is_in_users_view(&self) -> bool {
+        let open_views = self.open_views.borrow();
+        self.scope.is_some_and(|scope| open_views.iter().any(|open| scope.catalog.view_named(&open.name).is_some()))
+    }
+
     fn catalog_view(&self, declared: &SystemRelation) -> Result<Arc<dyn TableProvider>> {
         let (name, has_table_oid) = (RelationName::new(declared.schema, declared.name), self.names_table_oid.get());
-        let key = (name.clone(), has_table_oid);
+        let key = (name.clone(), has_table_oid, self.is_in_users_view());
         if let Some(relation) = self.catalogs.borrow().get(&key) {
             return Ok(Arc::clone(relation));
         }
@@ -625,7 +635,7 @@ impl ContextProvider for Relations<'_> {
                 _ => shown,
             };
             let present = self.scope.and_then(|scope| scope.present.clone());
-            let is_in_view = self.open_views.borrow().iter().any(|open| catalog.view_named(&open.name).is_some());
+            let is_in_view = self.is_in_users_view();
             let function = system::function(name, catalog, present, is_in_view, settings, namesakes::parse_to_show)?;
             self.session.was_asked.set(true);
             Some(function)

@@ -22,7 +22,7 @@ use super::constraints::check_definition;
 use super::definitions::{StoredParser, view_definition};
 use super::names::{self, ListedRelation, NameContext, constant, integers, quoted};
 use super::objects::acl_item;
-use super::roles::{Asked, has_privilege, has_role, inquiry, unrecognized};
+use super::roles::{Asked, AskedAt, has_privilege, has_role, inquiry, unrecognized};
 use super::source::shows_stats;
 use super::{aliases, long_names, routines, types, variables};
 
@@ -85,12 +85,14 @@ pub(crate) fn function(
         | "pg_statistics_obj_is_visible"
         | "has_function_privilege" => constant(name, true.into()),
         // Every role may use every type.
-        "has_type_privilege" => inquiry(name, 2, asked, |context, _, ty, right| match ty.parse() {
-            _ if !right.to_lowercase().starts_with("usage") => Err(unrecognized(right)),
-            Ok(oid) => Ok(types::formatted(oid, None).map(|_| true)),
-            Err(_) if types::is_built_in(ty) || context.oid_of(ty).is_some() => Ok(Some(true)),
-            Err(_) => Err(aliases::unknown("regtype", ty)),
-        }),
+        "has_type_privilege" => {
+            inquiry(name, 2, asked, |AskedAt { names: context, .. }, _, ty, right| match ty.parse() {
+                _ if !right.to_lowercase().starts_with("usage") => Err(unrecognized(right)),
+                Ok(oid) => Ok(types::formatted(oid, None).map(|_| true)),
+                Err(_) if types::is_built_in(ty) || context.oid_of(ty).is_some() => Ok(Some(true)),
+                Err(_) => Err(aliases::unknown("regtype", ty)),
+            })
+        }
         "pg_is_in_recovery" | "pg_relation_is_publishable" => constant(name, false.into()),
         // Silt has none of the objects that these describe.
         "shobj_description"
@@ -119,7 +121,7 @@ pub(crate) fn function(
         // A privilege is always on all of a table's columns, and on its sequences.
         "has_table_privilege" | "has_any_column_privilege" | "has_column_privilege" | "has_sequence_privilege" => {
             let argument_count = if name == "has_column_privilege" { 3 } else { 2 };
-            inquiry(name, argument_count, asked, |context, role, table, right| {
+            inquiry(name, argument_count, asked, |AskedAt { names: context, .. }, role, table, right| {
                 let access = &context.catalog.access;
                 let oid = context.oid_of(table).ok_or_else(|| no_such_relation(table))?;
                 match context.relation(oid) {
@@ -133,7 +135,7 @@ pub(crate) fn function(
                 }
             })
         }
-        "has_schema_privilege" => inquiry(name, 2, asked, |context, role, schema, right| {
+        "has_schema_privilege" => inquiry(name, 2, asked, |AskedAt { names: context, .. }, role, schema, right| {
             let Catalog { access, namespaces, .. } = &*context.catalog;
             match schema.parse().map_or(Some(schema), |oid| context.namespace(oid)) {
                 Some(name) if namespaces.contains(name) => {
@@ -143,12 +145,12 @@ pub(crate) fn function(
                 known => Ok(known.map(|_| right.eq_ignore_ascii_case("usage"))),
             }
         }),
-        "has_database_privilege" => inquiry(name, 2, asked, |context, role, _, right| {
+        "has_database_privilege" => inquiry(name, 2, asked, |AskedAt { names: context, .. }, role, _, right| {
             has_privilege(&context.catalog.access, role, &context.catalog.access.database, right).map(Some)
         }),
-        "pg_has_role" => inquiry(name, 2, asked, |context, role, group, right| {
-            has_role(&context.catalog.access, role, group, right).map(Some)
-        }),
+        "pg_has_role" => {
+            inquiry(name, 2, asked, |moment, role, group, right| has_role(moment, role, group, right).map(Some))
+        }
         "acldefault" => {
             let returns =
                 |types: &[&DataType]| (types.len() == 2).then(|| DataType::new_list(DataType::Utf8View, true));

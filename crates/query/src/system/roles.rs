@@ -6,8 +6,10 @@ use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::access::{Access, Acl, Privileges, RoleId, denied};
+use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_exec::settings::QuerySettings;
 use silt_sql::functions::{Call, Function, Nulls};
 
 use super::names::NameContext;
@@ -21,23 +23,77 @@ pub(super) struct Asked {
     pub is_in_view: bool,
 }
 
-impl Asked {
-    fn answer(&self, ask: impl Fn(&NameContext) -> Result<Option<bool>>) -> Result<Option<bool>> {
-        let then = ask(&self.snapshot)?;
-        let Some(present) = &self.present else { return Ok(then) };
-        match ask(present) {
-            // A view may hide rows from those who have a right as well as from those who lack it, so neither answer is safe.
-            Ok(Some(true)) if self.is_in_view && then != Some(true) => {
-                Err(denied("permission denied: a view asks about a right that was granted after the snapshot"))
+/// One of the two times at which a question is put.
+pub(super) struct AskedAt<'a> {
+    pub names: &'a NameContext,
+    other: &'a Access,
+    is_in_view: bool,
+}
+
+impl AskedAt<'_> {
+    /// The text is a role's OID or its name. That may be the name of either time, since rows are old, and views and `current_user` are not.
+    fn role(&self, text: &str) -> Result<RoleId> {
+        if text == silt_log::PUBLIC {
+            return Ok(RoleId::PUBLIC);
+        }
+        let access = &self.names.catalog.access;
+        let lasts = |role| access.roles.contains_key(&role) && self.other.roles.contains_key(&role);
+        match (access.id_of(text), self.other.find(text)) {
+            (Ok(own), Some((other, _))) if self.is_in_view && own != other && (lasts(own) || lasts(other)) => {
+                Err(changed_since())
             }
-            Ok(Some(has)) => Ok(then.map(|had| had && has)),
-            // The role or the object has been dropped or renamed.
-            Ok(None) | Err(_) => {
-                let [older, later] = [&self.snapshot, present].map(|it| it.catalog.access.last_revocation);
-                Ok(then.map(|had| had && older == later))
-            }
+            (Ok(role), _) | (_, Some((role, _))) => Ok(role),
+            (Err(unknown), None) => text.parse().map(RoleId).map_err(|_| unknown),
         }
     }
+}
+
+impl Asked {
+    fn answer(&self, ask: impl Fn(&AskedAt) -> Result<Option<bool>>) -> Result<Option<bool>> {
+        let Self { snapshot, is_in_view, .. } = self;
+        let ask =
+            |names, other: &NameContext| ask(&AskedAt { names, other: &other.catalog.access, is_in_view: *is_in_view });
+        let Some(present) = &self.present else { return ask(snapshot, snapshot) };
+        let then = ask(snapshot, present)?;
+        let had = then == Some(true);
+        // There is no answer if the object has been dropped or renamed.
+        let is_unrevoked = snapshot.catalog.access.last_revocation == present.catalog.access.last_revocation;
+        let has = ask(present, snapshot).ok().flatten().unwrap_or(had && is_unrevoked);
+        if *is_in_view && had != has { Err(changed_since()) } else { Ok(then.map(|had| had && has)) }
+    }
+}
+
+/// A view may hide rows from those who have a right as well as from those who lack it, so neither answer is safe.
+fn changed_since() -> Error {
+    denied("permission denied: a view asks about a role or a right that has changed since the snapshot")
+}
+
+/// Refuses a user's view the table `silt.<table>` of an older snapshot, if that would now say something else of the reader's rights.
+pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, settings: &QuerySettings) -> Result<()> {
+    let shows_rights = matches!(table, "roles" | "role_members" | "grants" | "relations" | "columns" | "constraints");
+    if !shows_rights || now.access.is_superuser(settings.role) {
+        return Ok(());
+    }
+    let both = [&then.access, &now.access];
+    let login = settings.login.map(|it| it.role).filter(|&it| !now.access.is_superuser(it));
+    let is_held = |role: &RoleId| login.iter().chain([&settings.role]).any(|&it| then.access.may_become(it, *role));
+    for role in then.access.roles.keys().copied().filter(is_held).chain([settings.role, RoleId::PUBLIC]) {
+        let [old, new] = both.map(|access| {
+            access
+                .roles
+                .get(&role)
+                .map(|it| (&it.name, it.is_superuser, it.can_create_roles, it.inherits, &it.member_of))
+        });
+        let is_regranted = |name| {
+            let [old, new] =
+                both.map(|access| access.relation(name)).map(|acl| (acl.owner == role, acl.grants.get(&role)));
+            old != new && now.names.contains_key(name)
+        };
+        if old != new || (table == "grants" && then.names.keys().any(is_regranted)) {
+            return Err(changed_since());
+        }
+    }
+    Ok(())
 }
 
 /// Makes a function of `([role,] object, …, rights)`, which is true if the role has any right in a comma-separated list.
@@ -48,7 +104,7 @@ pub(super) fn inquiry(
     name: &'static str,
     argument_count: usize,
     asked: Asked,
-    test: impl Fn(&NameContext, RoleId, &str, &str) -> Result<Option<bool>> + Send + Sync + 'static,
+    test: impl Fn(&AskedAt, RoleId, &str, &str) -> Result<Option<bool>> + Send + Sync + 'static,
 ) -> Arc<ScalarUDF> {
     let counts = argument_count..=argument_count + 1;
     let returns = move |types: &[&DataType]| counts.contains(&types.len()).then_some(DataType::Boolean);
@@ -60,11 +116,10 @@ pub(super) fn inquiry(
         let rows = itertools::izip!(first.as_string_view(), objects.as_string_view(), rights.as_string_view());
         let answers = rows.map(|row| {
             let (Some(first), Some(object), Some(rights)) = row else { return Ok(None) };
-            asked.answer(|context| {
-                let role = if names_a_role { role_of(&context.catalog.access, first)? } else { asked.asker };
+            asked.answer(|moment| {
+                let role = if names_a_role { moment.role(first)? } else { asked.asker };
                 let mut rights = rights.split(',');
-                rights
-                    .try_fold(None, |any: Option<bool>, right| Ok(any.max(test(context, role, object, right.trim())?)))
+                rights.try_fold(None, |any: Option<bool>, right| Ok(any.max(test(moment, role, object, right.trim())?)))
             })
         });
         Ok(Arc::new(answers.collect::<Result<BooleanArray>>()?) as ArrayRef)
@@ -77,21 +132,13 @@ pub(super) fn has_privilege(access: &Access, role: RoleId, acl: &Acl, right: &st
     Ok(if role == RoleId::PUBLIC { is_public() } else { access.has(role, acl, privilege) })
 }
 
-pub(super) fn has_role(access: &Access, role: RoleId, group: &str, right: &str) -> Result<bool> {
-    let group = role_of(access, group)?;
+pub(super) fn has_role(moment: &AskedAt, role: RoleId, group: &str, right: &str) -> Result<bool> {
+    let (access, group) = (&moment.names.catalog.access, moment.role(group)?);
     match &*right.to_lowercase() {
         "member" => Ok(access.may_become(role, group)),
         "usage" => Ok(access.has_rights_of(role, group)),
         _ => Err(unrecognized(right)),
     }
-}
-
-/// The text is a role's name or its OID.
-fn role_of(access: &Access, text: &str) -> Result<RoleId> {
-    if text == silt_log::PUBLIC {
-        return Ok(RoleId::PUBLIC);
-    }
-    access.id_of(text).or_else(|unknown| text.parse().map(RoleId).map_err(|_| unknown))
 }
 
 pub(super) fn unrecognized(right: &str) -> Error {

@@ -36,6 +36,8 @@ pub(super) struct ColumnUses {
     pub columns: BTreeSet<String>,
     /// Whether a wildcard or a `NATURAL JOIN` would take in a new column too.
     pub takes_all: bool,
+    /// Whether it uses a row as one value, as in `to_jsonb(t)`. That adds nothing to `columns`, since such a row follows its table.
+    pub takes_rows: bool,
     /// Whether an alias's list names some of them by their places.
     pub counts_places: bool,
     /// The names, with no table or with the relation's, that stand where its columns can be seen. A new column could capture one.
@@ -47,7 +49,14 @@ impl ColumnUses {
         let mut mover = SortKeyMover { is_unsure: false };
         let _ = walk_mut(&mut query, &mut mover);
         let (with, uses) = Default::default();
-        let mut finder = UseFinder { columns_in, with, scopes: Vec::new(), is_unsure: mover.is_unsure, uses };
+        let mut finder = UseFinder {
+            columns_in,
+            with,
+            scopes: Vec::new(),
+            is_unsure: mover.is_unsure,
+            qualifier: ptr::null(),
+            uses,
+        };
         let _ = walk(&query, &mut finder);
         finder.uses
     }
@@ -109,6 +118,8 @@ struct UseFinder<'a> {
     /// Whether the planner's scopes may differ from these, so that no name hides another. A sort key may not have belonged where
     /// it was moved, and a join that PostgreSQL lacks, such as `LEFT SEMI JOIN`, may not pass its columns on.
     is_unsure: bool,
+    /// The address of the `t` of the latest `t.a[1]`, which is no whole row.
+    qualifier: *const Expr,
     uses: ColumnUses,
 }
 
@@ -190,6 +201,36 @@ impl UseFinder<'_> {
         self.uses.add_all(self.scopes.iter().flat_map(|scope| &scope.columns).filter(|column| column.table == table));
     }
 
+    fn note_row(&mut self, table: &str) {
+        let mut columns = self.scopes.iter().flat_map(|scope| &scope.columns);
+        self.uses.takes_rows |= columns.any(|column| column.table == table && column.watched.is_some());
+    }
+
+    fn note_rows_in(&mut self, expr: &Expr) {
+        match expr {
+            Expr::CompoundFieldAccess { root, access_chain }
+                if matches!(access_chain[..], [AccessExpr::Dot(_), ..]) =>
+            {
+                self.qualifier = &raw const **root;
+            }
+            Expr::Identifier(name) if !ptr::eq(self.qualifier, expr) => {
+                let name = syntax::name(name);
+                if self.is_unsure || !self.scopes.iter().flat_map(SelectScope::surely_seen).any(|it| it.name == name) {
+                    self.note_row(&name);
+                }
+            }
+            Expr::QualifiedWildcard(table, _) => self.note_row(&syntax::parts(table).pop().unwrap_or_default()),
+            Expr::Function(Function { args: FunctionArguments::List(list), .. }) => {
+                for argument in &list.args {
+                    if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) = argument {
+                        self.note_row(&syntax::parts(table).pop().unwrap_or_default());
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn note(&mut self, table: Option<String>, name: String) {
         let is_of_table = |it: &VisibleColumn| table.as_ref().is_none_or(|table| it.table == *table);
         let is_meant = |it: &&VisibleColumn| it.name == name && is_of_table(it);
@@ -265,6 +306,7 @@ impl Visitor for UseFinder<'_> {
         if let Some(scope) = self.scopes.last_mut() {
             scope.open_condition = scope.open_condition.or_else(|| scope.condition_at(expr));
         }
+        self.note_rows_in(expr);
         match expr {
             Expr::Identifier(name) => self.note(None, syntax::name(name)),
             Expr::CompoundIdentifier(path) if let [.., table, name] = &path[..] => {

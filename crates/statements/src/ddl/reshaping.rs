@@ -31,6 +31,8 @@ pub(super) struct Reshaping {
     new_names: BTreeSet<String>,
     /// Whether a column may have another place, though none before it has been dropped.
     moves_columns: bool,
+    /// Whether a whole row must keep its columns. Under `ALTER TABLE` it follows its table, as in PostgreSQL.
+    keeps_rows: bool,
 }
 
 pub(super) enum Effect {
@@ -53,6 +55,7 @@ impl Reshaping {
             columns: old.map(|(old, new)| (old.name.clone(), new.map(|new| new.name.clone()))).collect(),
             new_names: new.map(|new| new.name.clone()).collect(),
             moves_columns: false,
+            keeps_rows: false,
         }
     }
 
@@ -73,6 +76,7 @@ impl Reshaping {
             columns: matched.iter().map(|(new, old)| (new.name.clone(), old.map(|old| old.name.clone()))).collect(),
             new_names: returning.map(|(old, _)| old.name.clone()).collect(),
             moves_columns: places.any(|((_, old), at_its_place)| old.is_some_and(|old| old.id != at_its_place.id)),
+            keeps_rows: true,
         }
     }
 
@@ -84,6 +88,7 @@ impl Reshaping {
             retyped: BTreeSet::new(),
             new_names: columns[kept..].iter().map(|new| new.name.clone()).collect(),
             moves_columns: false,
+            keeps_rows: false,
         }
     }
 
@@ -97,6 +102,13 @@ impl Reshaping {
         let bound_names = view.bindings();
         let query = stored::query_of(view)?;
         let uses = ColumnUses::of(query, &|factor, with| self.columns_in(factor, with, &bound_names, catalog));
+        // No rewrite helps, since the planner makes a whole row from the table that is under it.
+        if self.keeps_rows
+            && uses.takes_rows
+            && (self.changes_names() || self.moves_columns || !self.retyped.is_empty())
+        {
+            return Ok(Effect::Breaks);
+        }
         let used = || self.columns.iter().filter(|(old, _)| uses.columns.contains(old));
         Ok(if used().any(|(old, new)| new.is_none() || self.retyped.contains(old)) {
             Effect::Breaks

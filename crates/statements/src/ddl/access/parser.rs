@@ -202,14 +202,16 @@ impl AccessParser<'_> {
         let mut changes = Vec::new();
         let verb = if self.tokens.has_ahead("on") {
             let privileges = self.privileges()?;
-            let objects = self.objects()?;
+            let is_on_all_tables = self.tokens.eat("all tables in schema");
+            let objects = if is_on_all_tables { self.tables_of_schemas()? } else { self.objects()? };
             self.tokens.expect(preposition)?;
             let grantees = self.roles()?;
             check_count(objects.len() * grantees.len())?;
             for (object, grantee) in itertools::iproduct!(objects, grantees) {
                 changes.push(AccessDdl::SetPrivileges { object, privileges, grantee, is_granted });
             }
-            changes.extend((!is_granted).then_some(AccessDdl::NoteRevocation));
+            // It may be meant for a dropped table too, as one that names its objects cannot be.
+            changes.extend((is_on_all_tables && !is_granted).then_some(AccessDdl::NoteRevocation));
             if is_granted { "GRANT" } else { "REVOKE" }
         } else {
             let groups = self.roles()?;
@@ -291,13 +293,15 @@ impl AccessParser<'_> {
         self.tokens.expect("on").map(|()| privileges)
     }
 
+    fn tables_of_schemas(&mut self) -> Result<Vec<Object>> {
+        let schemas = self.schemas()?;
+        self.look_up(|(catalog, _)| {
+            Ok(schemas.iter().flat_map(|schema| catalog.names_in(schema)).cloned().map(Object::Relation).collect())
+        })
+    }
+
     fn objects(&mut self) -> Result<Vec<Object>> {
-        Ok(if self.tokens.eat("all tables in schema") {
-            let schemas = self.schemas()?;
-            self.look_up(|(catalog, _)| {
-                Ok(schemas.iter().flat_map(|schema| catalog.names_in(schema)).cloned().map(Object::Relation).collect())
-            })?
-        } else if self.tokens.eat("schema") {
+        Ok(if self.tokens.eat("schema") {
             self.schemas()?.into_iter().map(Object::Namespace).collect()
         } else if self.tokens.eat("database") {
             self.database().map(|()| vec![Object::Database])?
