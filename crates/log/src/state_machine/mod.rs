@@ -235,7 +235,7 @@ impl StateMachine {
         }
         self.last_ddl.start_if_asked(self.lsn, header.command.commits());
         if matches!(header.command, Command::Maintain(Maintenance::History(HistoryCommand::NoteVacuum(_)))) {
-            self.replies.forget_files();
+            self.replies.forget_bounds();
         }
         let reply = match header.command {
             Command::Commit(commits) => Reply::Commit(self.decide_commits(&commits, &mut decisions)),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use silt_core::Lsn;
-use silt_core::catalog::Edit;
+use silt_core::catalog::{Edit, PoolEdit};
 
 use crate::Outcome;
 use crate::proposal::{ProposalHeader, Reply};
@@ -53,15 +53,23 @@ impl Replies {
         self.forget_through(Lsn::ZERO);
     }
 
-    /// Leaves out the edits that describe files, whose bounds may be an erased row's values. No proposer reads those.
-    pub fn forget_files(&mut self) {
-        let has_files = |edit: &Edit| matches!(edit, Edit::AnnounceOutput { .. } | Edit::AnnounceLoad { .. });
+    /// Leaves out the edits that describe files or heat, whose bounds may be an erased row's values. No proposer reads those.
+    pub fn forget_bounds(&mut self) {
+        let has_bounds = |edit: &Edit| {
+            matches!(
+                edit,
+                Edit::AnnounceOutput { .. }
+                    | Edit::AnnounceLoad { .. }
+                    | Edit::AddHeat { .. }
+                    | Edit::Pool { edit: PoolEdit::AddHeat(_), .. }
+            )
+        };
         for (id, reply) in &self.by_id.clone() {
             if let Reply::Maintain(Ok(accepted)) = &**reply
-                && accepted.edits.iter().any(has_files)
+                && accepted.edits.iter().any(has_bounds)
             {
                 let mut accepted = accepted.clone();
-                accepted.edits.retain(|edit| !has_files(edit));
+                accepted.edits.retain(|edit| !has_bounds(edit));
                 self.by_id.insert(*id, Reply::Maintain(Ok(accepted)).into());
             }
         }
