@@ -153,7 +153,7 @@ pub(super) async fn readers(
         let facts = TopicFacts {
             partitions: own.len(),
             has_passed_records,
-            has_all_rows: topic.has_all_rows,
+            has_all_rows: topic.has_all_rows && !own.iter().any(|reader| reader.may_lack_records),
             truncation: topic.truncation,
             recent_keys,
         };

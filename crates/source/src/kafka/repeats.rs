@@ -133,6 +133,7 @@ pub(super) struct TakenChanges {
 pub(super) struct TopicFacts {
     pub partitions: usize,
     pub has_passed_records: bool,
+    /// Whether all the table's rows are from the topic, and no record of it can have been missed, such as a snapshot's last.
     pub has_all_rows: bool,
     pub truncation: Option<ChangeVersion>,
     pub recent_keys: usize,
@@ -213,8 +214,9 @@ impl TakenChanges {
         let is_ordered = version.log != 0 && !version.is_snapshot;
         let is_later_in_time = self.latest_micros.get(&version.log).is_none_or(|&at| at < version.changed_at_micros);
         let own = self.marks.get(&(partition, version.log)).map(|mark| &mark.version);
-        if let Some(own) = own.filter(|own| is_ordered && precedes(version, own)) {
-            let has_lost_nothing = goes_on_from(version, own, is_later_in_time);
+        for last in own.into_iter().chain(self.marks_of(TRUNCATES)).filter(|last| is_ordered && precedes(version, last))
+        {
+            let has_lost_nothing = goes_on_from(version, last, is_later_in_time);
             if has_lost_nothing || (is_later_in_time && !stamp.is_understated) {
                 return Ok(RecordVerdict::Reset { has_lost_nothing });
             }
@@ -240,6 +242,7 @@ impl TakenChanges {
             }
             _ if stamp.kind == RecordKind::Truncate => self.judge_truncate(version),
             _ if version.is_snapshot && self.restarts_snapshot(stamp) => RecordVerdict::SnapshotRestarts,
+            Some(key) if version.is_snapshot => self.judge_snapshot_row(key, version, own),
             Some(key) if is_ordered && !is_later_in_time => self.judge_change(key, version, own),
             _ => RecordVerdict::New,
         })
@@ -276,6 +279,18 @@ impl TakenChanges {
         };
         let is_late = !self.starts_from(version) && self.marks.range((SNAPSHOTS, 0)..).any(|(_, mark)| is_after(mark));
         if is_late { RecordVerdict::LateTruncate } else { RecordVerdict::New }
+    }
+
+    /// Connect's producer may send a batch twice. The changes in it are dropped as repeats, so the rows before them must be too.
+    fn judge_snapshot_row(&self, key: u64, version: &ChangeVersion, own: Option<&ChangeVersion>) -> RecordVerdict {
+        let was_sent_later = |it: &ChangeVersion| it.log == version.log && it.sent_at_micros > version.sent_at_micros;
+        match self.recent.get(key) {
+            Some(last) if was_sent_later(last) => RecordVerdict::Outdated,
+            None if self.may_recall && !self.recent.has_forgotten && own.is_some_and(was_sent_later) => {
+                RecordVerdict::NeedsRecall
+            }
+            _ => RecordVerdict::New,
+        }
     }
 
     fn judge_change(&self, key: u64, version: &ChangeVersion, own: Option<&ChangeVersion>) -> RecordVerdict {
@@ -402,7 +417,8 @@ impl TakenChanges {
                             self.recent.raise_floor(version);
                         }
                         seen.entry(version.log).or_default().raise(version, 0);
-                        if self.recent.get(key).is_none_or(|last| !precedes(version, last)) {
+                        // Without marks, every record was written, so the table has the last and not the greatest.
+                        if self.lacks_marks || self.recent.get(key).is_none_or(|last| !precedes(version, last)) {
                             self.recent.insert(key, *version);
                         }
                         if self.lacks_marks {

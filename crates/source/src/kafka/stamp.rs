@@ -245,5 +245,8 @@ pub(super) fn goes_on_from(next: &ChangeVersion, last: &ChangeVersion, is_later_
         true => next.transaction > last.transaction,
         false => is_later_in_time && next.transaction != 0 && last.transaction != 0,
     };
-    !is_postgres(next) && (has_wrapped || has_new_gtid)
+    // A transaction is in one file of a server.
+    let has_moved =
+        next.transaction != 0 && next.transaction == last.transaction && next.position >> 32 != last.position >> 32;
+    !is_postgres(next) && (has_wrapped || has_new_gtid || has_moved)
 }
