@@ -152,6 +152,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-201: Old marks stay after the leader has been on a copy](bugs/a-201-old-marks-stay.md)
 - [A-202: A stranger's table of the same name opens a dropped table's past](bugs/a-202-a-strangers-table-opens-the-past.md)
 - [A-204: A commit to a lost temporary table gets 42P01](bugs/a-204-a-lost-temporary-table.md)
+- [A-209: `percentile_disc` and `mode` of a `JSONB` get `42883` (open)](bugs/a-209-percentiles-of-jsonb.md)
+- [A-230: `DISTINCT ON` from a rollup gives a row that is not in the table](bugs/a-230-distinct-on-from-a-rollup.md)
+- [A-231: A rollup reads an array of dates in another order than its reader](bugs/a-231-an-array-of-dates.md)
+- [A-233: A distinct count that is filtered by a joined table is too high](bugs/a-233-bits-in-every-branch.md)
+- [A-234: A replaced view keeps its old rollup if only an infinite date differs](bugs/a-234-infinite-dates-print-alike.md)
+- [A-235: One aggregate waits ten seconds again at each holder](bugs/a-235-a-wait-at-each-holder.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -285,6 +291,25 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [F-173: A column that was listed twice could not be a key](bugs/f-173-a-column-listed-twice-as-a-key.md)
 - [F-175: Two ambiguous names were taken](bugs/f-175-two-ambiguous-names-are-taken.md)
 - [F-176 to F-178: A computed `CHAR` in `USING`, and two names that are refused (open)](bugs/f-176-what-an-attack-on-merged-names-found.md)
+- [G-1: Rows are lost while a table is without its key](bugs/g-1-key-dropped-and-added.md)
+- [G-2: A restored server is followed as if nothing had happened](bugs/g-2-restored-server-is-followed.md)
+- [G-3: A partition that is attached before a crash is never copied](bugs/g-3-partition-attached-before-a-crash.md)
+- [G-4: A label that is added and soon renamed keeps its old name](bugs/g-4-label-added-and-renamed.md)
+- [G-5: A partition that is made and truncated together keeps its rows](bugs/g-5-partition-made-and-truncated.md)
+- [G-6: A later change is shown before the DDL that came first](bugs/g-6-state-that-never-was.md)
+- [G-7, A-264: A shard's value gets two forms once another shard widens its column](bugs/g-7-one-value-in-two-forms.md)
+- [G-8: Shards that are added together lose every value of a column](bugs/g-8-shards-lose-a-column.md)
+- [G-9: What a MariaDB takes in as a replica is skipped](bugs/g-9-mariadb-was-a-replica.md)
+- [G-10: A source that found the log off skips that time](bugs/g-10-log-was-off.md)
+- [G-11: A shard that is made again has its large tables hidden, and its small ones shown](bugs/g-11-shard-made-again-in-part.md)
+- [G-12: An old cluster takes the restored one's slot](bugs/g-12-old-cluster-takes-the-slot.md)
+- [G-13: A new copy stops the source if its other tables change by more than the delta holds](bugs/g-13-copy-beside-a-backlog.md)
+- [G-14: A shard's first copy fails if the server makes it seem small](bugs/g-14-shard-seems-small.md)
+- [G-15: The lag is 0 after a cut link](bugs/g-15-old-heartbeat.md)
+- [G-16: A large row of another database stops the source](bugs/g-16-large-row-elsewhere.md)
+- [G-17: A copy makes the server's writers fail with a deadlock](bugs/g-17-copy-deadlocks-writers.md)
+- [G-40: A shard stalls for ten minutes when another widens a column](bugs/g-40-widening-stalls-other-shards.md)
+- [H-1: Retiring delta nodes loses the tables that were just dropped](bugs/h-1-scaling-loses-a-dropped-table.md)
 - [A-250: An update turned a large array of enums or addresses, or a `varbit`, into null](bugs/a-250-more-large-values-become-null.md)
 - [A-251: In a compacted topic, a source that was behind kept an old large value](bugs/a-251-compaction-hides-a-large-value.md)
 - [A-252: A renamed column lost large values, and gave older rows its default](bugs/a-252-a-renamed-column.md)
@@ -296,8 +321,30 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-259: The lag was under a second while an open transaction held up a partition](bugs/a-259-lag-behind-an-open-transaction.md)
 - [A-260: Debezium changed MySQL's large unsigned numbers and early dates](bugs/a-260-two-settings-for-mysql.md)
 - [A-262: Records that expired during the copy after a `TRUNCATE` were missed](bugs/a-262-a-gap-in-a-truncates-copy.md)
+- [A-263: Shards stop when a `NUMERIC` gets a greater scale](bugs/a-263-shards-and-a-greater-scale.md)
 - [A-265: Many Kafka shards with large batches took a node past its memory](bugs/a-265-unpacked-batches-fill-a-node.md)
 - [A-266: A `RECOPY` never ended while another table was often truncated](bugs/a-266-truncates-restart-a-copy.md)
+- [A-270: After tablets have moved, a restart loses the tables that were then dropped](bugs/a-270-a-restart-after-a-move-ends-an-undo.md)
+- [A-272: A moved store is taken for whole although it lacks a snapshot's files](bugs/a-272-a-move-without-the-past.md)
+- [A-273: After an interrupted shrink, the delta nodes cannot grow while one is down](bugs/a-273-growth-waits-for-a-draining-node.md)
+- [A-274: At an election, a namesake displaces a live node](bugs/a-274-a-namesake-wins-an-election.md)
+- [A-276: New tables go to delta nodes that never come up](bugs/a-276-tables-on-nodes-that-never-came-up.md)
+- [A-278: A copy of a cluster takes the original's slot](bugs/a-278-copy-of-a-cluster-takes-the-slot.md)
+- [A-290: A parameter before `BETWEEN` has another type at each end](bugs/a-290-a-parameter-before-between.md)
+- [A-291: A swap divides a transaction that has a bulk load](bugs/a-291-a-bulk-load-across-a-swap.md)
+- [A-292: A transaction truncates the table that was swapped for the one it wrote](bugs/a-292-ddl-across-a-swap.md)
+- [A-293: A correlated subquery in an `IN` list is taken for a constant](bugs/a-293-a-subquery-in-a-list.md)
+- [A-294: `= ANY` of a `REAL` and a quoted number rounds its subject](bugs/a-294-an-array-of-reals.md)
+- [A-295: A moved store is taken for whole although it lacks a table that was just dropped](bugs/a-295-a-move-just-after-a-drop.md)
+- [A-296: `COPY` refuses well-quoted CSV as ambiguous](bugs/a-296-a-delimiter-in-quotes.md)
+- [A-297: `CASE` of a `UUID` with two constant arms gets `XX000`](bugs/a-297-a-case-of-uuids.md)
+- [A-298: A partition that only some files have is ignored](bugs/a-298-a-partition-of-some-files.md)
+- [A-299: A leap second without colons becomes another key](bugs/a-299-a-packed-leap-second.md)
+- [A-300: An event trigger holds up a source](bugs/a-300-event-trigger-holds-up-a-source.md)
+- [A-301: Giving a source another user costs a copy](bugs/a-301-another-user-costs-a-copy.md)
+- [A-305: A shard that fails in a later copy leaves its part](bugs/a-305-failed-shard-leaves-its-part.md)
+- [A-306: A new label in a range is renamed unnoticed](bugs/a-306-renamed-label-in-a-range.md)
+- [A-307: An update hides the truncation of a new partition](bugs/a-307-first-key-comes-back-by-an-update.md)
 - [C-31: Another user of the machine can stop the log](bugs/c-31-any-local-user-is-obeyed.md)
 - [E-1: After `REASSIGN OWNED`, the old owner can still undrop a table](bugs/e-1-reassign-owned-misses-dropped-tables.md)
 - [E-2: Dropping a table undoes a `REVOKE` on its schema](bugs/e-2-drop-undoes-revoke-of-schema.md)
@@ -310,6 +357,15 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-324: A view of whole rows means something else in the past](bugs/a-324-whole-rows-in-the-past.md)
 - [A-325: A view that bars members by `pg_auth_members` lets a new member read the past](bugs/a-325-catalogs-in-a-view-of-the-past.md)
 - [A-326: After a restore in place, a repeated `TRUNCATE` ends the undo of the first](bugs/a-326-a-truncation-after-a-restore.md)
+- [A-340: A repeated batch undoes the changes after a snapshot's rows](bugs/a-340-repeated-batch-of-a-snapshot.md)
+- [A-341: A snapshot of some rows in a compacted topic empties the table](bugs/a-341-filtered-snapshot-in-a-compacted-topic.md)
+- [A-342: The rest of a half-sent transaction is dropped after a failover](bugs/a-342-half-sent-transaction-at-a-failover.md)
+- [A-343: After a `TRUNCATE` and a failover, only each second's first row is taken](bugs/a-343-truncate-before-a-failover.md)
+- [A-344: A failover of MariaDB just after a `DROP TABLE` stops the source](bugs/a-344-failover-after-a-drop-table.md)
+- [A-345: A column that is added as the last is dropped has no default in older rows](bugs/a-345-column-added-as-the-last-is-dropped.md)
+- [A-346: A column that is sent in place of another gets its values](bugs/a-346-column-sent-in-place-of-another.md)
+- [A-347: An upgrade amid Connect's repeats leaves rows in the past](bugs/a-347-upgrade-amid-repeats.md)
+- [A-348: A MySQL user with two connections no longer goes on](bugs/a-348-two-connections-to-mysql.md)
 - [E-5: `UNDROP` undoes a `REVOKE` and a `DROP OWNED`](bugs/e-5-undrop-undoes-revoke.md)
 - [E-6: After a source's new copy, `VACUUM FULL` names no snapshot or clone](bugs/e-6-notice-forgets-a-copied-mirror.md)
 - [E-7: A materialized view leaks the groups that it hides](bugs/e-7-materialized-view-leaks-groups.md)
@@ -320,24 +376,68 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [E-12: The history shows a password that has spaces round its `=`](bugs/e-12-password-with-spaces.md)
 - [E-13: `current_user` keeps its old name after `ALTER ROLE … RENAME`](bugs/e-13-current-user-after-a-rename.md)
 - [H-2: `RESTORE TABLE` after a swap puts back another table's rows](bugs/h-2-a-name-means-another-table.md)
+- [H-3: After `TRUNCATE` and `DROP` in one commit, `UNDROP` gives an earlier table](bugs/h-3-truncate-and-drop-at-once.md)
+- [H-4: A restore in place forgets a snapshot with a lifetime](bugs/h-4-a-restore-forgets-a-snapshot.md)
+- [H-5: A restore in place forgets the dropped tables that its checkpoint saved](bugs/h-5-a-restore-forgets-dropped-tables.md)
 - [H-6: In the past, a view shows rows that it has never shown](bugs/h-6-a-view-means-something-else.md)
+- [H-7: A rehearsal's backup replaces the real one](bugs/h-7-a-rehearsal-replaces-the-backup.md)
+- [H-8: A backup has the rows of temporary tables](bugs/h-8-temporary-rows-in-a-backup.md)
+- [H-9: `silt restore` says that Silt is up while tables cannot be read](bugs/h-9-a-restore-is-up-too-soon.md)
+- [H-10: A table with a name from before its limit cannot be undropped](bugs/h-10-an-old-table-is-not-undropped.md)
+- [H-11 (C-1): A passing fault ends `UNDROP` for good](bugs/h-11-a-passing-fault-ends-an-undo.md)
+- [H-12: Two backups with `--keep` leave nothing to restore](bugs/h-12-two-backups-at-once.md)
+- [H-14: An interrupted restore is refused when it is run again](bugs/h-14-a-restore-is-not-run-again.md)
+- [H-15: The documented restore of a large dump leaves a table with a `NOT VALID` check empty](bugs/h-15-a-check-before-its-rows.md)
 - [H-16: After `RESTORE TABLE` from a namesake, `VACUUM FULL` does not name the table's clones](bugs/h-16-notice-forgets-clones.md)
+- [H-20: A new file that is damaged, and not absent, is not made again](bugs/h-20-a-damaged-new-file.md)
+- [H-21: A rehearsal that backs up first is what a restore gives](bugs/h-21-a-rehearsal-is-the-latest-snapshot.md)
+- [H-22: `silt check` passes over snapshots that have a lifetime](bugs/h-22-a-check-skips-snapshots.md)
 - [I-10: A log node that is refused for its store has already displaced the running one](bugs/i-10-refused-node-displaces-another.md)
+- [I-11: The last shard cannot drop its table and add it again](bugs/i-11-last-shard-cannot-return.md)
+- [J-1: `BETWEEN $1 AND now()` picks other rows than two comparisons](bugs/j-1-between-had-one-type.md)
+- [J-2: A quoted item of `IN`, `CASE` or `ANY` takes the wrong type](bugs/j-2-quoted-items-of-lists.md)
+- [J-3: `SET k = EXCLUDED.k` is dropped for a plain `NUMERIC` key](bugs/j-3-an-assigned-numeric-key.md)
 - [C-3: A delete that compaction had forgotten was missed](bugs/c-3-a-forgotten-delete.md)
 - [C-4: Deleted rows came back after a crash of Kafka Connect](bugs/c-4-repeats-bring-rows-back.md)
+- [C-5: Part of a dropped shard's first copy comes into view](bugs/c-5-part-of-a-dropped-shard.md)
+- [C-6: A Kafka shard's `RECOPY` empties it in view of queries](bugs/c-6-kafka-shard-emptied.md)
+- [C-7: A shard that is larger than a commit stops at a new copy or a `TRUNCATE`](bugs/c-7-large-shard-stops.md)
 - [C-8: A Kafka shard's older rows lacked a new column's default](bugs/c-8-a-shard-lacks-a-default.md)
+- [C-11: A second `TRUNCATE` ends the undo of the first](bugs/c-11-a-repeated-truncate.md)
+- [C-12: `COPY` merges partitions, and guesses a delimiter](bugs/c-12-copy-guesses.md)
+- [C-14: A lost file is never made again, and the log that has its rows is deleted](bugs/c-14-a-lost-file-is-not-made-again.md)
+- [C-24: A run that wakes after `DROP SOURCE` leaves a slot or a publication](bugs/c-24-slot-left-after-drop-source.md)
+- [C-26: A copy starts over at any failure](bugs/c-26-a-copy-starts-over.md)
 - [I-1, A-258, A-261 and C-2: what Debezium's records do not tell](bugs/i-1-what-records-do-not-tell.md)
 - [I-2: An update of a replica identity's column turned a large array into null](bugs/i-2-an-identity-hides-an-array.md)
+- [I-3: A power cut hides commits under `sync_binlog = 0`](bugs/i-3-unsynced-binary-log.md)
+- [I-4: DDL that PostgreSQL loses in a crash wipes a column](bugs/i-4-ddl-lost-in-a-crash.md)
 - [I-5: A Connect worker's clock decided what a `TRUNCATE` removed](bugs/i-5-a-clock-decides-a-truncate.md)
+- [I-6: `ANALYZE UPDATE` is missed if it is logged as a statement](bugs/i-6-analyze-update.md)
+- [I-7: DDL that awaits a standby is shown apart from its rows](bugs/i-7-ddl-awaits-a-standby.md)
 - [I-8: A fresh update was taken for a repeat](bugs/i-8-an-update-is-taken-for-a-repeat.md)
+- [I-9: A change of `lc_monetary` doubles rows](bugs/i-9-money-in-two-spellings.md)
 - [Y-1: A key that moved to another partition got its old changes last](bugs/y-1-a-moved-key-gets-old-changes-last.md)
+- [Y-2: A restored MySQL is followed as if nothing had happened](bugs/y-2-restored-mysql-is-followed.md)
 - [Y-11: Records that Kafka deleted from an awaited topic were missed](bugs/y-11-a-gap-in-an-awaited-topic.md)
+- [Y-12: `CONNECTION` to another database goes on with the old one](bugs/y-12-connection-to-another-database.md)
 - [Y-20: A crash between the halves of a change of key stopped the source](bugs/y-20-a-crash-between-two-halves.md)
 - [Y-21: A database that had gone back was followed in silence](bugs/y-21-a-database-goes-back.md)
 - [Y-22: A broker that was restored from its disk was followed in silence](bugs/y-22-a-restored-broker.md)
+- [Y-40: A run without the log is missed, if the source never connects to it](bugs/y-40-log-was-off-unseen.md)
+- [Z-1: The editor says "Done" of writes that were rolled back](bugs/z-1-done-but-rolled-back.md)
+- [Z-2: Cancel can end a query that was never shown](bugs/z-2-cancel-hits-a-later-query.md)
+- [Z-3: Dead nodes stay green](bugs/z-3-dead-nodes-stay-green.md)
+- [Z-4: The editor's chart prints other numbers than its grid](bugs/z-4-a-chart-with-other-numbers.md)
+- [Z-6: A reload can change the role](bugs/z-6-a-reload-changes-the-role.md)
 - [Y-3: A column that became a text or a float kept its old type](bugs/y-3-values-are-changed-to-fit.md)
+- [Y-4: Two MariaDBs with one id are mixed](bugs/y-4-two-mariadbs-with-one-id.md)
+- [Y-5: DDL that a filter keeps from the log shifts columns](bugs/y-5-filtered-ddl.md)
 - [Y-6: Rows that traded keys got each other's large values](bugs/y-6-traded-keys-trade-large-values.md)
+- [Y-7: A comment's first word is taken for the statement's](bugs/y-7-comment-before-ddl.md)
 - [Y-8: Adding a table again turned a newer column's defaults into nulls](bugs/y-8-a-default-becomes-null.md)
+- [Y-9: A key that goes by `DROP INDEX` is not noticed](bugs/y-9-drop-index-primary.md)
+- [Y-10: An XA transaction that was prepared before a copy is lost](bugs/y-10-xa-prepared-before-a-copy.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)
@@ -462,6 +562,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-199: `DISTINCT ON` a constant key cannot be sorted by it (open)](bugs/l-199-distinct-on-a-constant-key.md)
 - [L-200: A view does not restore into PostgreSQL if it spells a computed key in two ways (open)](bugs/l-200-a-key-spelled-in-two-ways.md)
 - [L-201: A view does not restore if its subquery repeats an outer computed key (open)](bugs/l-201-a-subquery-repeats-a-computed-key.md)
+- [M-1: An hourly rollup puts `date_bin` slots on the wrong local day](bugs/m-1-utc-bins-on-local-days.md)
+- [M-2: A threshold that was applied in UTC is trusted in another zone](bugs/m-2-a-threshold-of-utc.md)
+- [M-3: A replaced view keeps its old rollup](bugs/m-3-arrays-that-print-alike.md)
+- [M-4: A statement waits ten seconds for each of its aggregates](bugs/m-4-a-wait-for-each-aggregate.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)
@@ -560,6 +664,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Q-124: A column and its cast as two keys of grouping sets](bugs/q-124-a-key-and-its-cast.md)
 - [Q-125: `x` and `+x` as two keys of `DISTINCT ON` fail (open)](bugs/q-125-a-key-and-its-plus-in-distinct-on.md)
 - [Q-126: Two spellings of one column are one key of grouping sets](bugs/q-126-two-spellings-of-a-rolled-up-key.md)
+- [R-1: A batch's runs share one `statement_timeout`](bugs/r-1-one-timeout-for-a-batch.md)
+- [R-2: A busy cluster takes an old copy for its store](bugs/r-2-a-stray-mark.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)
@@ -609,6 +715,14 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [S-162, S-163: Whole fields of a time are integers, which shows in rare quotients and in halves](bugs/s-162-fields-are-integers.md)
 - [S-164, S-167, S-169: A string that was appended to a `BYTEA` was stored as other bytes](bugs/s-164-appended-bytes.md)
 - [S-170, S-171, S-172: A parameter that is joined to bytes has the wrong type in rare writes](bugs/s-170-rare-joins-with-bytes.md)
+- [U-1: A load that a swap overtakes is divided between two tables](bugs/u-1-a-load-across-a-swap.md)
+- [U-2: A partitioned frame of pandas loses its ids](bugs/u-2-a-partitioned-range-index.md)
+- [U-3: Six kinds of keys are changed to fit](bugs/u-3-keys-changed-to-fit.md)
+- [U-4: `--create` guesses a type that moves a time into the next year](bugs/u-4-a-guess-rounds-a-time.md)
+- [U-5: A local file that is replaced is mixed with its successor](bugs/u-5-a-replaced-file.md)
+- [U-6: A failed `--create` leaves its table, and the next `--key` does nothing](bugs/u-6-a-table-left-behind.md)
+- [U-7: JSON in UTF-16 is refused from a bucket once it is large](bugs/u-7-large-json-in-utf-16.md)
+- [U-8: `-infinity` does not travel between Silt and DuckDB](bugs/u-8-minus-infinity.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

@@ -2,6 +2,27 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The sixteenth round
+
+Three independent testers tried `1cfe6aed` as its users would. Each first showed that its checker caught planted faults.
+
+| part | what ran | found |
+|---|---|---|
+| Rollups and views | 63,106 answers and 9,516 reads of views, beside 31,320 transactions and 91 disturbances | A-230 to A-235 |
+| Connectors | 53,449 statements and 2,106 reads, through 31 faults | A-250 to A-266 |
+| Operations | 20,997 requests, through 121 operations and faults | A-270 to A-278 |
+
+Four others then attacked the fixes, of which they had written none.
+
+| fixes | found | of those, made by a fix | left out |
+|---|---|---|---|
+| Answers and loads | A-290 to A-299 | 3 | The console. |
+| PostgreSQL sources and shards | A-300 to A-307 | 5 | |
+| Undo and rights | A-320 to A-326 | 3 | A-270, H-16 and E-6 to E-9. C-31, I-10, A-273, A-274, H-8, H-14 and E-12 were only read. |
+| Kafka and MySQL sources | A-340 to A-348 | 9 | Restored servers, hidden DDL and shards from Kafka. |
+
+The fixes of what those four found have not been attacked.
+
 ## The fifteenth round
 
 This round audited pledges, fast failover, the faster commit, bins and thresholds, pools, the history of queries, erasure, Kafka, and backups under faults. Its auditor wrote none of them. It had five cores of a machine whose load was 30 to 320.

@@ -128,7 +128,12 @@ class Run:
     def expect(self, is_right):
         for source, table in MIRRORS.items():
             happens(lambda source=source, table=table: is_right(table) or state(self.client, source)[0] == "failed", 150)
-            assert happens(lambda table=table: is_right(table), 10), f"with seed {self.seed}, {table} is {state(self.client, source)} after {self.done}"
+            assert happens(lambda table=table: is_right(table), 10), self.describe(source)
+
+    def describe(self, source):
+        progress = outcome(self.client, f"SELECT * FROM silt.sources WHERE name = '{source}'")
+        connector = self.connect.ask("GET", "connectors/a/status")
+        return f"with seed {self.seed}, after {self.done}, the source is {progress}, and the connector {connector!s:.1500}"
 
     def catch_up(self):
         [(n,)] = outcome(self.owner, "SELECT last_value FROM t_n_seq")
