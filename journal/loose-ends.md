@@ -66,3 +66,7 @@ The other entries under [what is not bounded](../docs/architecture/memory.md#wha
 
 `d7c293c6` is the whole tree that followed `1cfe6aed`, mostly speed work. CI refused it, so it is in the history and not in the tree. It has joins that spill, MySQL's cascades and XA,
 value indexes, and a fix of F-112. Its journal has the measurements, and names A-205, A-206 and A-208, which have no case here. A-220 there is G-17.
+
+## Reports with no case yet
+
+Z-7 is some lesser faults of the console: its parallel requests use up a `CONNECTION LIMIT` of 2, its list of the slowest queries leaves out cancelled ones, and a refresh loses the keyboard's focus.

@@ -12,4 +12,4 @@
 
 **Cost.** New query nodes warm such a table less selectively. Sliding ranges, and long ranges of integers and times, are kept.
 
-**Still open.** If the heat is published before the table is marked, the key stays in the snapshot. The first case failed 2 runs of 2 on an unoptimised build, and held 2 of 2 on an optimised one. The bytes are those of an `AddHeat` edit. By reading, it is in a remembered reply, from which `Replies::forget_files` removes only the edits of files.
+**Still open.** If the heat is published before the table is marked, the key stays in the snapshot. The first case failed 2 runs of 2 on an unoptimised build, and held 2 of 2 on an optimised one. The bytes are those of an `AddHeat` edit. By reading, it is in a remembered reply. `Replies::forget_bounds` now removes those edits too, but that has not been tried on a build that showed the bug, so it stays listed.

@@ -105,6 +105,8 @@ class Run:
 
     def widen_key(self):
         self.migrate("ALTER id TYPE bigint")
+        # The writers' sessions have compiled the trigger for the old type, and fail until it is changed.
+        self.owner.execute("ALTER FUNCTION keep() COST 100")
 
     def add_column(self):
         self.columns.append(f"c{len(self.columns)}")
