@@ -1,6 +1,6 @@
 //! The table that a file goes into, and which of its columns each of the file's stands for.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -112,15 +112,15 @@ impl Target {
         Ok(MatchedColumns { read, has_range_index: false, in_path, names })
     }
 
-    /// Fails if the paths give two values to a name for which the table has no column.
+    /// Fails if the files differ in a value of their paths for which the table has no column.
     pub fn check_paths(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
-        let mut first_values = HashMap::new();
+        let mut first = None;
         for path in paths.into_iter().filter(|_| self.listed.is_empty()) {
-            for (name, value) in folder::values_in(&path)? {
-                let is_dropped = self.wanted(&name, |_| false).is_none();
-                if is_dropped && *first_values.entry(name.clone()).or_insert_with(|| value.clone()) != value {
-                    return Err(self.lacks(&name).context(format_args!("the folders of {path}")));
-                }
+            let mut dropped = BTreeSet::from_iter(folder::values_in(&path)?);
+            dropped.retain(|(name, _)| self.wanted(name, |_| false).is_none());
+            if let Some((name, _)) = first.get_or_insert_with(|| dropped.clone()).symmetric_difference(&dropped).next()
+            {
+                return Err(self.lacks(name).context(format_args!("the folders of {path}")));
             }
         }
         Ok(())

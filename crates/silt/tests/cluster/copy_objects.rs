@@ -38,7 +38,7 @@ fn encode(format: &str, rows: &[InputRow]) -> Vec<u8> {
 
 async fn put_input(bucket: &Bucket, format: &str) {
     // They are put out of order, and one has a name that must be escaped in a URL.
-    for (name, rows) in ["a", "b=1/x y%20", "c"].into_iter().zip(input()).rev() {
+    for (name, rows) in ["a", "b/x=1 y%20", "c"].into_iter().zip(input()).rev() {
         bucket.put(&format!("data/{format}/{name}"), encode(format, &rows)).await;
     }
     bucket.put(&format!("data/{format}/_SUCCESS"), "").await;
