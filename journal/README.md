@@ -309,6 +309,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [G-16: A large row of another database stops the source](bugs/g-16-large-row-elsewhere.md)
 - [G-17: A copy makes the server's writers fail with a deadlock](bugs/g-17-copy-deadlocks-writers.md)
 - [G-40: A shard stalls for ten minutes when another widens a column](bugs/g-40-widening-stalls-other-shards.md)
+- [G-50: A renamed label in a range over a domain is missed](bugs/g-50-label-in-a-range-over-a-domain.md)
 - [H-1: Retiring delta nodes loses the tables that were just dropped](bugs/h-1-scaling-loses-a-dropped-table.md)
 - [A-250: An update turned a large array of enums or addresses, or a `varbit`, into null](bugs/a-250-more-large-values-become-null.md)
 - [A-251: In a compacted topic, a source that was behind kept an old large value](bugs/a-251-compaction-hides-a-large-value.md)
@@ -342,6 +343,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-299: A leap second without colons becomes another key](bugs/a-299-a-packed-leap-second.md)
 - [A-300: An event trigger holds up a source](bugs/a-300-event-trigger-holds-up-a-source.md)
 - [A-301: Giving a source another user costs a copy](bugs/a-301-another-user-costs-a-copy.md)
+- [A-302: A new partition whose first row changes far ahead costs a copy](bugs/a-302-first-row-changed-far-ahead.md)
+- [A-303: A new label that an older transaction uses costs a copy](bugs/a-303-new-label-in-an-older-transaction.md)
+- [A-304: A new label that takes another's name is missed](bugs/a-304-label-takes-anothers-name.md)
 - [A-305: A shard that fails in a later copy leaves its part](bugs/a-305-failed-shard-leaves-its-part.md)
 - [A-306: A new label in a range is renamed unnoticed](bugs/a-306-renamed-label-in-a-range.md)
 - [A-307: An update hides the truncation of a new partition](bugs/a-307-first-key-comes-back-by-an-update.md)

@@ -27,11 +27,19 @@ log remain, since a day's backlog fits no commit, and a new column must not cost
 
 What comes and goes between two looks is caught by the rows that it sent. Copying at every new partition would have been simpler, and would have copied a table with daily partitions every day.
 
-**What is still not proved.** Transactions' ids give the order of their first writes, and not of their commits. So two labels that no look has seen can swap names unnoticed, in a transaction that
-began to write before the rows that use them. The other way round, a label looks new once in four billion transactions, which costs a copy.
+### Counting the catalog's updates
 
-A later test showed the swap (A-304), and a needless copy when an older transaction uses a new label (A-303). The catalog does not give the order of commits, and each rule that was considered for sparing the copy widened the swap's gap, so none was built.
-It also showed a copy when a partition's first row is changed far ahead of the stream (A-302). Carrying that doubt past a commit would show rows that may have been truncated, and a restart would forget it. All three are open.
+A new label that was used and then renamed was first caught by the labels in the rows, and by the order of transactions' ids. That is the order of their first writes, and not of their commits.
+So it missed a swap of names (A-304), and copied when an older transaction used a new label (A-303).
+
+| option | verdict |
+|---|---|
+| Copy if rows use one of several labels that no look has seen | Sound, but many migrations add two labels and use them. |
+| Read the doubtful rows back from the server | They may have changed far ahead of the stream. |
+| The times of commits | They need `track_commit_timestamp`, and so a restart. |
+| **Count a label's old versions, by `currtid2`** | Chosen. The slot keeps them for just as long as it can send a row with an old name. It needs no right. In a trial they outlasted `VACUUM FREEZE`, `VACUUM FULL` and a crash. |
+
+The same count tells `OWNER TO` from a publication that was narrowed and widened again (A-301). `currtid2` is not in PostgreSQL's manual. A server without it would give an error at a new label, and no wrong rows.
 
 ## What it costs
 

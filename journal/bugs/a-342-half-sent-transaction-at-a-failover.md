@@ -6,8 +6,8 @@
 
 **Cause.** The rest had a lower position on the replica, but the same GTID and time, so it passed for a repeat.
 
-**Fix.** One GTID in two files shows another server.
+**Fix.** One GTID in two files shows another server. If the files have one number, nothing does. So a change is dropped only if its GTID, too, is earlier than that of its key's last change.
 
 **Test.** The cases of A-342 in `tests/bugs/cases.txt`.
 
-**Cost.** By reading, it does not cover a replica whose file has the same number, nor earlier transactions that one partition lost in the crash.
+**Cost.** When Connect repeats a transaction that changed a key twice, and was the last to change it, the first of those values is shown again until the second arrives.

@@ -4,8 +4,10 @@
 
 **How it showed.** Every try got error 1226. `1cfe6aed` does not have it.
 
-**Cause.** By reading, the probes of the log open a connection before the server has ended the last.
+**Cause.** Each probe of the log took a connection beside a copy's two, and the server counts a closed one until it notices.
 
-**Still open.**
+**Fix.** A probe takes the place of the idle connection. A refused login is tried again for two seconds, and a copy makes do with the readers that it gets.
 
 **Test.** The cases of A-348 in `tests/bugs/cases.txt`.
+
+**Cost.** One more login for a copy of a busy server.

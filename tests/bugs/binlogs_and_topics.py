@@ -3,15 +3,18 @@
 import contextlib
 import json
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka.admin import NewTopic
 
 from debezium_cases import PLAIN, TOPIC, begin, expect_right_or_told, records
 from harness import Cluster, case, happens, outcome, until
 from kafka import Broker, Connect
-from source_mysql import PORT, URL
-from source_mysql_history import TABLE, RestorableMysql, follow
+from source_kafka_order import Followed, sent
+from source_mysql import MYSQLD, PORT, URL
+from source_mysql_history import TABLE, RestorableMysql, follow, paused
 from sources import PASSWORD, Origin, rows, state
 
 SMALL = ("--query-nodes", 1, "--query-memory", "1GiB", "--delta-memory", "1GiB")
@@ -282,3 +285,45 @@ def a_user_with_two_connections_goes_on_after_a_restart():
 def a_user_with_two_connections_goes_on_after_a_restart_control():
     """A-348"""
     follow_with_connections(8)
+
+
+@case
+def two_connections_are_enough_for_busy_tables_and_shards():
+    """A-348: a copy under load reads the log for its patches and for the other table, and a hidden column needs a description."""
+    hidden = "INDEX ((n + 1))" if MYSQLD else "UNIQUE (body)"
+    with RestorableMysql() as origin, Cluster(*SMALL) as cluster, ThreadPoolExecutor() as pool:
+        origin.ask(f"{TABLE}; CREATE TABLE u (id int PRIMARY KEY, body text, n int, {hidden}); ALTER USER feeder WITH MAX_USER_CONNECTIONS 2")
+        origin.ask("INSERT INTO t VALUES (1, 0); INSERT INTO u VALUES (1, '', 0)")
+        client, is_done = cluster.connect(), threading.Event()
+
+        def write():
+            while not is_done.is_set():
+                origin.ask("UPDATE t SET n = n + 1; UPDATE u SET n = n + 1; DO sleep(0.002);" * 100)
+
+        writer = pool.submit(write)
+        try:
+            client.execute(f"CREATE SOURCE s FROM MYSQL '{URL}' FOR TABLES (t) WITH (shard_column = 'db')")
+            assert happens(lambda: outcome(client, "SELECT id FROM t") == [(1,)], 60), state(client)
+            with paused(client):
+                until(lambda: outcome(client, "ALTER SOURCE s ADD TABLE u") == "ALTER SOURCE")
+            assert happens(lambda: outcome(client, "SELECT id FROM u") == [(1,)], 60), state(client)
+        finally:
+            is_done.set()
+        writer.result()
+        origin.ask("UPDATE u SET n = -1")
+        origin.expect_mirror(client, "(SELECT id, n FROM t) v", "(SELECT id, n FROM u) v")
+
+
+@case
+def the_rest_of_a_transaction_is_taken_from_a_file_of_the_same_number():
+    """A-342: the records are made here. Key 1 was last changed by an earlier transaction, 2 by the same one, and 3 by none."""
+
+    def logged(position, number, id, note):
+        source = {"name": "db", "file": "binlog.000001", "pos": position, "row": 0, "gtid": f"0-1-{number}", "ts_ms": 1000}
+        return sent(1, 0, id) | {"value": json.dumps({"before": None, "after": {"id": id, "note": note}, "source": source, "op": "u"})}
+
+    with Broker() as broker, Cluster(*SMALL) as cluster:
+        it = Followed(broker, cluster)
+        it.take(logged(5000, 1, 1, "old"), logged(5000, 1, 4, "old"), logged(6000, 2, 2, "half"), logged(6000, 2, 4, "new"))
+        it.take(logged(500, 1, 4, "old"), *(logged(700, 2, id, "new") for id in (1, 2, 3)))
+        it.expect_of_a_copy_too(*((id, "new") for id in (1, 2, 3, 4)))

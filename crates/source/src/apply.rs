@@ -235,7 +235,7 @@ impl<'a> ChangeApplier<'a> {
     }
 
     /// Call it when the following has ended, for whatever reason.
-    pub async fn conclude(mut self, outcome: Result<Transaction, SourceSetback>) -> Result<Transaction, SourceSetback> {
+    pub async fn conclude<T>(mut self, outcome: Result<T, SourceSetback>) -> Result<T, SourceSetback> {
         let outcome = outcome.map_err(|setback| copy_if_too_large(setback, &self.open_bytes));
         if let Err(SourceSetback::Stale(_)) = outcome {
             // The run goes on, so it must know its position.

@@ -16,6 +16,7 @@ use crate::look::look;
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::{FoundLeaf, FoundTable, describe};
 use crate::postgres::slot::ExportedSnapshot;
+use crate::postgres::updates::has_renamed_new_label;
 use crate::run::{SourceRun, SourceSetback, cannot_follow};
 use crate::socket::number;
 use crate::verdict;
@@ -30,7 +31,7 @@ pub(crate) async fn copy(
 ) -> Result<(), SourceSetback> {
     let mut reader = OriginConnection::for_sql(&run.address()?).await?;
     run.enlist(&mut reader).await?;
-    publish(run, &mut reader).await?;
+    let earlier = publish(run, &mut reader).await?;
     let snapshot = run.slots().create(&mut exporter, run.source.slot.is_some()).await?;
     let stamp = stamp_copy(run, &mut reader).await?;
     import(&mut reader, &snapshot).await?;
@@ -41,7 +42,10 @@ pub(crate) async fn copy(
         if is_followed(&run.source.tables[place]) {
             continue;
         }
-        if !found.obstacles.is_empty() || found.table.publication_version.is_empty() {
+        if !found.obstacles.is_empty()
+            || found.table.publication_version.is_empty()
+            || is_relabelled(run, &mut reader, &earlier[place].table, &found.table).await?
+        {
             return Err(Error::retry(format!("table \"{}\" was changed as its copy began", found.table.name)).into());
         }
         tables.push(TableToCopy { place, found });
@@ -57,8 +61,20 @@ fn is_followed(table: &MirroredTable) -> bool {
     table.state == MirrorState::Following
 }
 
+/// A transaction that began while the slot was being made may commit after its snapshot, and be sent with the names of before.
+async fn is_relabelled(
+    run: &SourceRun,
+    origin: &mut OriginConnection,
+    earlier: &OriginTable,
+    now: &OriginTable,
+) -> Result<bool> {
+    Ok(verdict::lost_label(earlier, now).is_some()
+        || has_renamed_new_label(origin, &run.source.publication, earlier, now).await?)
+}
+
 /// Publishes the tables to copy. Any other that has gone stale joins them now, and not after a copy that it would spoil.
-async fn publish(run: &mut SourceRun, origin: &mut OriginConnection) -> Result<()> {
+/// Returns all the source's tables, as they were just before.
+async fn publish(run: &mut SourceRun, origin: &mut OriginConnection) -> Result<Vec<FoundTable>> {
     let found = look(run, origin).await?.tables;
     // Publishing a table that has lost its key would make its own updates fail.
     if let Some(unusable) = found.iter().find(|found| !found.obstacles.is_empty()) {
@@ -76,7 +92,8 @@ async fn publish(run: &mut SourceRun, origin: &mut OriginConnection) -> Result<(
     for (known, FoundTable { table, .. }) in run.source.tables.iter().zip(&found) {
         if is_followed(known) { kept.push(table.oid) } else { added.push(table) }
     }
-    run.slots().publish(origin, &added, &kept).await
+    run.slots().publish(origin, &added, &kept).await?;
+    Ok(found)
 }
 
 async fn import(origin: &mut OriginConnection, snapshot: &ExportedSnapshot) -> Result<()> {

@@ -4,30 +4,29 @@
 //! between two looks                                      what gives it away
 //! a partition is made, filled and dropped                rows came from a partition that the look lacks
 //! one transaction makes, fills and truncates one         its first row is gone, though the stream has not changed it
-//! a label is added, used and renamed                     a row has a label that the look lacks, or that was named later
 //! ```
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use silt_core::Result;
 use silt_core::catalog::OriginTable;
-use silt_sql::types::input::array_items;
 
 use crate::postgres::connection::OriginConnection;
-use crate::postgres::describe::{FoundTable, LabelNesting};
+use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::postgres::visibility::Visibility;
 
 /// A partition's first row is looked for in so many of its pages.
 const FIRST_PAGES: u32 = 1024;
 
+/// First rows that have outlasted their transactions, each as its partition and that transaction.
+pub(crate) type SurvivingRows = BTreeSet<(u32, u32)>;
+
 /// What the uncommitted rows of one table rely on.
 #[derive(Default)]
 pub(crate) struct Doubts {
-    /// By its column's type and its text, each label with the oldest transaction that has used it.
-    labels: BTreeMap<(u32, Bytes), u32>,
     first_rows: Vec<FirstRow>,
     /// The places of those that no later transaction has changed, by their keys.
     untouched: HashMap<Vec<Bytes>, usize>,
@@ -53,56 +52,7 @@ fn key_of(table: &OriginTable, row: &SentRow) -> Vec<Bytes> {
     values.map(|(_, value)| if let SentValue::Text(text) = value { text.clone() } else { Bytes::new() }).collect()
 }
 
-/// The items that are not null, in an array of any number of dimensions.
-fn items_of(array: &[u8]) -> Vec<Bytes> {
-    let array = String::from_utf8_lossy(array);
-    let flattened = |_| {
-        let items = array.split_once('{').unwrap_or_default().1.replace(['{', '}'], "");
-        array_items(&format!("{{{items}}}"))
-    };
-    array_items(&array).or_else(flattened).into_iter().flatten().flatten().map(Bytes::from).collect()
-}
-
-/// The finite bounds of a range or a multirange. PostgreSQL quotes one that has punctuation, and doubles its quotes and backslashes.
-fn bounds_of(ranges: &[u8]) -> Vec<Bytes> {
-    let (mut bounds, mut bound, mut is_quoted) = (Vec::new(), None::<Vec<u8>>, false);
-    let mut bytes = ranges.strip_prefix(b"{").unwrap_or(ranges).iter().copied().peekable();
-    while let Some(byte) = bytes.next() {
-        let is_doubled = is_quoted && matches!(byte, b'"' | b'\\') && bytes.next_if_eq(&byte).is_some();
-        if byte == b'"' && !is_doubled {
-            is_quoted = !is_quoted;
-            bound.get_or_insert_default();
-        } else if !is_quoted && b"[(,)]".contains(&byte) {
-            bounds.extend(bound.take().map(Bytes::from));
-        } else {
-            bound.get_or_insert_default().push(byte);
-        }
-    }
-    bounds
-}
-
 impl Doubts {
-    fn note_label(&mut self, ty: u32, label: Bytes, transaction: u32) {
-        let oldest = self.labels.entry((ty, label)).or_insert(transaction);
-        if (transaction.wrapping_sub(*oldest) as i32) < 0 {
-            *oldest = transaction;
-        }
-    }
-
-    pub fn note_labels(&mut self, ty: u32, value: Bytes, nesting: LabelNesting, transaction: u32) {
-        if nesting.in_array {
-            for item in items_of(&value) {
-                self.note_labels(ty, item, LabelNesting { in_array: false, ..nesting }, transaction);
-            }
-        } else if nesting.in_ranges {
-            for bound in bounds_of(&value) {
-                self.note_label(ty, bound, transaction);
-            }
-        } else {
-            self.note_label(ty, value, transaction);
-        }
-    }
-
     /// `partition` is the one that was described just before this change, if any was.
     pub fn note_change(
         &mut self,
@@ -144,6 +94,7 @@ impl Doubts {
         origin: &mut OriginConnection,
         found: &FoundTable,
         visibility: &Visibility,
+        proved: &SurvivingRows,
     ) -> Result<bool> {
         let keys = BTreeMap::from_iter(self.untouched.iter().map(|(key, &at)| (at, key)));
         let mut has_missed = false;
@@ -154,6 +105,7 @@ impl Doubts {
             let maker = found.table.partitions[place].attached_by;
             row.fate = match keys.get(&at) {
                 _ if !visibility.is_since(maker, row.transaction) => RowFate::Survived,
+                _ if proved.contains(&(row.partition, row.transaction)) => RowFate::Survived,
                 Some(key) if row.is_there(origin, found, key, maker).await? => RowFate::Survived,
                 _ => RowFate::Missed,
             };
@@ -162,17 +114,19 @@ impl Doubts {
         Ok(has_missed)
     }
 
+    pub fn has_missed_row(&self) -> bool {
+        self.first_rows.iter().any(|row| row.fate == RowFate::Missed)
+    }
+
+    pub fn survivors(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.first_rows.iter().filter(|row| row.fate == RowFate::Survived).map(|row| (row.partition, row.transaction))
+    }
+
     /// Why the table needs a new copy, if it does.
-    pub fn staleness(&self, found: &FoundTable, visibility: &Visibility) -> Option<&'static str> {
-        let is_renamed = |((ty, label), &transaction): (&(u32, Bytes), &u32)| {
-            let Some(labels) = found.enums.get(ty).map(|it| &it.named_by) else { return false };
-            labels.get(label).is_none_or(|&namer| visibility.is_since(namer, transaction))
-        };
+    pub fn staleness(&self, found: &FoundTable) -> Option<&'static str> {
         let is_removed =
             |row: &FirstRow| found.table.partitions.binary_search_by_key(&row.partition, |it| it.oid).is_err();
-        if self.labels.iter().any(is_renamed) {
-            Some("has an enum whose labels have been renamed")
-        } else if self.first_rows.iter().any(is_removed) {
+        if self.first_rows.iter().any(is_removed) {
             Some("has had a partition removed")
         } else if self.first_rows.iter().any(|row| row.fate != RowFate::Survived) {
             Some("has a new partition that may have been emptied")
@@ -207,17 +161,5 @@ impl FirstRow {
             sql += &format!(" AND format('%s', {}) = {text}", escape_identifier(&column.name));
         }
         Ok(!origin.query::<0>(&format!("{sql} LIMIT 1")).await?.is_empty())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn bounds_are_read_as_postgresql_spells_them() {
-        assert!(["empty", "{}", "(,)"].iter().all(|range| bounds_of(range.as_bytes()).is_empty()));
-        assert_eq!(bounds_of(b"{(,a],[{b},empty)}"), ["a", "{b}", "empty"]);
-        assert_eq!(bounds_of(br#"["","""a, \\b]"]"#), ["", r#""a, \b]"#]);
     }
 }

@@ -6,7 +6,6 @@
 //!   restore, and one that is shows a gap.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -17,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::apply::ChangeApplier;
 use crate::changes::SentChange;
-use crate::doubts::NotedChange;
+use crate::doubts::{Doubts, NotedChange};
 use crate::followed::FollowedTable;
 use crate::look::{self, CatalogWatch};
 use crate::postgres::connection::{OriginConnection, parse_position, position_text};
@@ -58,6 +57,8 @@ struct SlotFollower<'a> {
     goal: u64,
     /// Whether it must leave all its changes to the caller's commit.
     is_held: bool,
+    /// Whether it reads on only to learn what became of a missed first row. It then commits nothing more.
+    is_reading_ahead: bool,
     /// PostgreSQL's id for the transaction that is arriving.
     transaction: Option<u32>,
     /// Where that one's commit begins, and its digest.
@@ -81,13 +82,13 @@ struct SlotFollower<'a> {
     next_releasable: u64,
 }
 
-pub(crate) async fn follow(run: &mut SourceRun, mut stream: OriginConnection) -> Result<Infallible, SourceSetback> {
+/// It returns once it has read ahead, to be called again.
+pub(crate) async fn follow(run: &mut SourceRun, mut stream: OriginConnection) -> Result<(), SourceSetback> {
     let followed = Vec::from_iter(run.source.tables.iter().map(|table| table.origin.oid));
     run.slots().publish(&mut stream, &[], &followed).await?;
     let mut follower = SlotFollower::start(run, stream, u64::MAX, 0).await?;
-    let outcome = follower.reach_goal(&[]).await;
-    follower.applier.conclude(outcome).await?;
-    Err(Error::internal("PostgreSQL's log has no more positions").into())
+    let outcome = follower.keep_following().await;
+    follower.applier.conclude(outcome).await
 }
 
 fn follows_any(run: &SourceRun) -> bool {
@@ -160,6 +161,7 @@ impl<'a> SlotFollower<'a> {
             just_described: None,
             goal,
             is_held: run.source.tables.iter().any(|table| table.state == MirrorState::Stale),
+            is_reading_ahead: false,
             transaction: None,
             arriving: (0, 0),
             received: run.position,
@@ -200,6 +202,9 @@ impl<'a> SlotFollower<'a> {
                 let bytes = body.0.len();
                 self.take(StreamEvent::read(body)?, bytes).await?;
                 if self.received >= self.goal {
+                    return Ok(());
+                }
+                if self.is_reading_ahead && self.has_passed_awaited() && Box::pin(self.end_reading_ahead()).await? {
                     return Ok(());
                 }
                 if (is_due || self.applier.is_full) && self.can_commit() {
@@ -299,8 +304,11 @@ impl<'a> SlotFollower<'a> {
                 let change = NotedChange { old: old.as_ref(), new: new.as_ref(), is_insert };
                 let transaction = self.transaction.unwrap_or_default();
                 self.with_table(oid, |table, known, _| table.note_change(known, &change, partition, transaction))?;
-                self.applier.change(place, SentChange::new(old, new), bytes).await?;
+                if !self.is_reading_ahead {
+                    self.applier.change(place, SentChange::new(old, new), bytes).await?;
+                }
             }
+            StreamEvent::Truncate(_) if self.is_reading_ahead => {}
             StreamEvent::Truncate(oids) => {
                 for table in oids.iter().filter_map(|oid| self.tables.get(oid)) {
                     Box::pin(self.applier.truncate(table.place)).await?;
@@ -407,12 +415,45 @@ impl<'a> SlotFollower<'a> {
         let CatalogWatch { connection, latest, .. } = &mut self.watch;
         let mut has_missed = false;
         for FollowedTable { doubts, place, .. } in self.tables.values_mut() {
-            has_missed |= doubts.seek_first_rows(connection, &latest.tables[*place], &latest.visibility).await?;
+            has_missed |= doubts
+                .seek_first_rows(
+                    connection,
+                    &latest.tables[*place],
+                    &latest.visibility,
+                    &self.applier.run.surviving_rows,
+                )
+                .await?;
         }
         if has_missed {
             self.awaited = Some(self.stamp().await?);
         }
         Ok(())
+    }
+
+    fn has_passed_awaited(&self) -> bool {
+        self.transaction.is_none() && self.awaited.is_none_or(|awaited| awaited <= self.received)
+    }
+
+    /// Keeps what it has proved for the next pass, unless it has met further rows to wait for.
+    async fn end_reading_ahead(&mut self) -> Result<bool, SourceSetback> {
+        self.look_if_behind().await?;
+        self.seek_first_rows().await?;
+        if !self.has_passed_awaited() {
+            return Ok(false);
+        }
+        self.check_doubts()?;
+        self.applier.run.surviving_rows.extend(self.tables.values().flat_map(|table| table.doubts.survivors()));
+        self.applier.settle().await?;
+        self.applier.run.reread().await?;
+        Ok(true)
+    }
+
+    fn check_doubts(&self) -> Result<(), SourceSetback> {
+        let found = &self.watch.latest.tables;
+        let stale = Vec::from_iter(
+            self.tables.values().filter_map(|it| Some((it.place, it.doubts.staleness(&found[it.place])?))),
+        );
+        if stale.is_empty() { Ok(()) } else { Err(self.stale(stale)) }
     }
 
     /// Until the stream has passed DDL, there is no telling which of its transactions came before that, so they are committed together.
@@ -422,23 +463,22 @@ impl<'a> SlotFollower<'a> {
             let ahead_bytes = awaited.saturating_sub(self.received);
             ahead_bytes == 0 || (self.applier.is_full && ahead_bytes > MAX_AWAITED_BYTES.min(most_bytes / 4))
         };
-        self.transaction.is_none() && !self.is_held && self.proof.is_none() && self.awaited.is_none_or(is_clear_of)
+        self.transaction.is_none()
+            && !self.is_held
+            && !self.is_reading_ahead
+            && self.proof.is_none()
+            && self.awaited.is_none_or(is_clear_of)
     }
 
     /// Call it between two of PostgreSQL's transactions, once a look has seen them all.
     async fn prepare_commit(&mut self) -> Result<(), SourceSetback> {
-        let (mut stale, mut changed) = (Vec::new(), Vec::new());
-        let latest = &self.watch.latest;
+        self.check_doubts()?;
+        let mut changed = Vec::new();
         for table in self.tables.values_mut() {
             let place = table.place;
-            let doubts = std::mem::take(&mut table.doubts);
-            let why = doubts.staleness(&latest.tables[place], &latest.visibility);
-            stale.extend(why.map(|why| (place, why)));
+            table.doubts = Doubts::default();
             let known = &self.applier.run.source.tables[place].origin;
             changed.extend(table.shape_at(known, self.received).map(|found| (place, found)));
-        }
-        if !stale.is_empty() {
-            return Err(self.stale(stale));
         }
         // Backpressure can last for longer than PostgreSQL waits for a silent client.
         while timeout(TICK, self.applier.settle()).await.ok().transpose()?.is_none() {
@@ -456,6 +496,11 @@ impl<'a> SlotFollower<'a> {
         Box::pin(self.seek_first_rows()).await?;
         self.await_ddl().await?;
         if !self.can_commit() {
+            return Ok(());
+        }
+        let has_missed_row = self.tables.values().any(|table| table.doubts.has_missed_row());
+        if has_missed_row && !self.has_passed_awaited() && self.goal == u64::MAX {
+            self.is_reading_ahead = true;
             return Ok(());
         }
         Box::pin(self.prepare_commit()).await?;
@@ -488,7 +533,7 @@ impl<'a> SlotFollower<'a> {
     }
 
     /// Lets PostgreSQL forget what the bucket has, but for the witness.
-    async fn release(&mut self) -> Result<()> {
+    async fn release(&mut self) -> Result<(), SourceSetback> {
         let saved = self.applier.run.node.checkpointed(&self.applier.run.source);
         if self.witness.stamp == 0 || self.witness.releasable(self.received) < saved {
             self.stamp().await?;
@@ -497,6 +542,8 @@ impl<'a> SlotFollower<'a> {
             self.releasable = self.next_releasable;
         }
         if saved.min(self.releasable) > self.released {
+            // The slot also keeps the old rows of the catalog that a look counts.
+            self.look().await?;
             self.released = saved.min(self.releasable);
             self.stream.send_status(self.received, self.released, false).await?;
         }

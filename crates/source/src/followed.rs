@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use silt_core::catalog::{OriginTable, SourceOptions};
 
 use crate::doubts::{Doubts, NotedChange};
-use crate::postgres::describe::{FoundTable, LabelNesting};
-use crate::postgres::pgoutput::{SentShape, SentValue};
+use crate::postgres::describe::FoundTable;
+use crate::postgres::pgoutput::SentShape;
 use crate::verdict;
 
 const KEY_REMADE: &str = "has had its key dropped and added again";
@@ -24,8 +24,6 @@ pub(crate) struct FollowedTable {
     pub is_checked: bool,
     /// Under `REPLICA IDENTITY FULL`, the stream does not tell whether a table has its key.
     has_keyless_rows: bool,
-    /// The place of each column that holds an enum.
-    enum_columns: Vec<(usize, LabelNesting)>,
     pub upcoming: Option<UpcomingDdl>,
     pub doubts: Doubts,
 }
@@ -107,9 +105,6 @@ impl FollowedTable {
         if self.has_keyless_rows && verdict::has_remade_key(known, &latest.table) {
             return Err(KEY_REMADE);
         }
-        let columns = known.columns.iter().enumerate();
-        self.enum_columns =
-            columns.filter_map(|(at, it)| Some((at, latest.enums.get(&it.type_oid)?.nesting))).collect();
         self.is_checked = true;
         Ok(())
     }
@@ -126,14 +121,6 @@ impl FollowedTable {
             return Err("has had a partition with another key");
         }
         self.doubts.note_change(known, change, partition.map(|(oid, _)| oid), transaction);
-        for &(at, nesting) in &self.enum_columns {
-            let ty = known.columns[at].type_oid;
-            for row in change.old.into_iter().chain(change.new) {
-                if let Some(SentValue::Text(value)) = row.get(at) {
-                    self.doubts.note_labels(ty, value.clone(), nesting, transaction);
-                }
-            }
-        }
         Ok(())
     }
 

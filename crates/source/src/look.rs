@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use silt_core::catalog::OriginTable;
+use silt_core::catalog::{MirrorState, OriginTable};
 use silt_core::{Error, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::{FoundTable, describe};
-use crate::postgres::inspect;
 use crate::postgres::visibility::Visibility;
+use crate::postgres::{inspect, updates};
 use crate::run::SourceRun;
 use crate::socket::{LONGEST_SILENCE, number};
 
@@ -75,6 +75,11 @@ async fn look_after(run: &SourceRun, origin: &mut OriginConnection, transactions
     let mut tables = describe(origin, &run.names(), &run.source.publication).await?;
     for (known, found) in run.source.tables.iter().zip(&mut tables) {
         doubt_partitions(origin, &known.origin, found).await?;
+        if known.state == MirrorState::Following {
+            found.has_renamed_new_label =
+                updates::has_renamed_new_label(origin, &run.source.publication, &known.origin, &found.table).await?;
+            found.has_lapsed_publication = updates::may_have_lapsed(origin, &known.origin, &found.table).await?;
+        }
     }
     origin.execute("COMMIT").await?;
     Ok(CatalogLook { tables, visibility })

@@ -13,6 +13,7 @@ use silt_txn::Transaction;
 use silt_txn::workspace::Workspace;
 
 use crate::address::OriginAddress;
+use crate::doubts::SurvivingRows;
 use crate::node::SourceNode;
 use crate::postgres::connection::{OriginConnection, position_text};
 use crate::postgres::inspect;
@@ -31,6 +32,8 @@ pub(crate) struct SourceRun {
     pub position: u64,
     /// Whether a shard has turned out too large for one commit, so that its next copy must be made in pieces.
     pub needs_pieces: bool,
+    /// What reading ahead has proved of new partitions.
+    pub surviving_rows: SurvivingRows,
     /// The numbers by which the server can later show that it has the history that was followed. They are committed with each position.
     pub witness: Vec<(String, u64)>,
 }

@@ -42,7 +42,15 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
     drop(catalog);
     let name = source.position_name();
     let position = node.log().sources().await?.iter().find(|(it, _)| *it == name).map_or(0, |(_, position)| *position);
-    let mut run = SourceRun { node, claim, source, position, needs_pieces: false, witness: Vec::new() };
+    let mut run = SourceRun {
+        node,
+        claim,
+        source,
+        position,
+        needs_pieces: false,
+        surviving_rows: Default::default(),
+        witness: Vec::new(),
+    };
     run.progress(|progress| progress.rows_copied = 0);
     run.note_current(run.source.current_at);
     if run.source.kind() == SourceKind::Postgres {
@@ -122,7 +130,7 @@ async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
                 let (stream, timeline) = connect(run).await?;
                 match run.source.needs_copy() {
                     true => copy(run, stream, timeline).boxed().await,
-                    false => follow(run, stream).boxed().await.map(|never| match never {}),
+                    false => follow(run, stream).boxed().await,
                 }
             }
         };

@@ -10,32 +10,34 @@
 //! both                  ALTER … TYPE … USING n + 1        stale
 //! ```
 
+use std::collections::BTreeSet;
+
 use silt_core::catalog::{OriginColumn, OriginTable, SourceOptions};
 
 use crate::postgres::describe::{FoundTable, MONEY_LABEL};
 
 /// `TEXT` and `VARCHAR`.
 const TEXT_TYPES: [u32; 2] = [25, 1043];
+const LABELS_RENAMED: &str = "has an enum whose labels have been renamed";
 
 /// Why only a new copy can bring the mirror of `known` up to date, if that is so.
 pub(crate) fn staleness(known: &OriginTable, found: &FoundTable, options: &SourceOptions) -> Option<&'static str> {
     let now = &found.table;
-    let is_of_kept_column = |label: &str| now.columns.iter().any(|it| label.starts_with(&format!("{} ", it.number)));
     let has = |table: &OriginTable, partition| table.partitions.binary_search(partition).is_ok();
     let may_have_brought_rows = |it| !has(known, it) && !found.blank_partitions.contains(&it.oid);
     Some(if known.oid != now.oid {
         "has been replaced by another of its name"
-    } else if known.publication_version != now.publication_version {
+    } else if found.has_lapsed_publication {
         "has had its publication altered"
     } else if known.file != now.file && (known.column_versions != now.column_versions || known.columns != now.columns) {
         "may have been rewritten by ALTER TABLE"
-    } else if known.labels != now.labels
-        && let Some(label) = known.labels.iter().find(|it| !now.labels.contains(it) && is_of_kept_column(it))
-    {
+    } else if let Some(label) = lost_label(known, now) {
         match label.contains(MONEY_LABEL) {
             true => "has a column of money, and lc_monetary has changed",
-            false => "has an enum whose labels have been renamed",
+            false => LABELS_RENAMED,
         }
+    } else if found.has_renamed_new_label {
+        LABELS_RENAMED
     } else if !known.partitions.iter().all(|it| has(now, it)) {
         "has had a partition removed, emptied or rewritten"
     } else if now.partitions.iter().any(may_have_brought_rows) {
@@ -51,6 +53,15 @@ pub(crate) fn staleness(known: &OriginTable, found: &FoundTable, options: &Sourc
     } else {
         return None;
     })
+}
+
+pub(crate) fn lost_label<'a>(known: &'a OriginTable, now: &OriginTable) -> Option<&'a String> {
+    if known.labels == now.labels {
+        return None;
+    }
+    let labels = BTreeSet::from_iter(&now.labels);
+    let is_of_kept_column = |label: &str| now.columns.iter().any(|it| label.starts_with(&format!("{} ", it.number)));
+    known.labels.iter().find(|it| !labels.contains(it) && is_of_kept_column(it))
 }
 
 /// Whether the table may have been without its key in between. Widening a column replaces the constraint, and `REINDEX` the file.

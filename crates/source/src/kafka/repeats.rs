@@ -19,7 +19,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use silt_core::catalog::ChangeVersion;
 use silt_core::{Result, TableId};
 
-use super::stamp::{RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_postgres, precedes};
+use super::stamp::{
+    RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres, precedes,
+};
 use crate::run::cannot_follow;
 
 /// In place of a partition, these have the marks of the topic's `TRUNCATE`s and of its snapshots.
@@ -297,17 +299,17 @@ impl TakenChanges {
         let is_outdated = match (self.recent.get(key), own) {
             // MySQL can change a key twice at one position. Its rows are whole, so the last of them may be written again.
             (Some(last), _) => {
-                precedes(version, last) || (compare(version, last) == Some(Equal) && is_postgres(version))
+                is_outdated_by(version, last) || (compare(version, last) == Some(Equal) && is_postgres(version))
             }
             _ if self.recent.reaches(version) => false,
             _ if self.may_recall && !self.recent.has_forgotten => return RecordVerdict::NeedsRecall,
-            (None, Some(own)) => precedes(version, own),
+            (None, Some(own)) => is_outdated_by(version, own),
             // The partition is new, so the change first went to one of the others.
             (None, None) => {
                 let mut others =
                     self.marks.iter().filter(|((partition, log), _)| *partition >= 0 && *log == version.log);
                 self.recent.newer.len().max(self.recent.older.len()) >= KEYS_FOR_EVERY_PARTITION * self.partitions
-                    && others.all(|(_, mark)| precedes(version, &mark.version))
+                    && others.all(|(_, mark)| is_outdated_by(version, &mark.version))
             }
         };
         if is_outdated { RecordVerdict::Outdated } else { RecordVerdict::New }

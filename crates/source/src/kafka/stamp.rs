@@ -250,3 +250,12 @@ pub(super) fn goes_on_from(next: &ChangeVersion, last: &ChangeVersion, is_later_
         next.transaction != 0 && next.transaction == last.transaction && next.position >> 32 != last.position >> 32;
     !is_postgres(next) && (has_wrapped || has_new_gtid || has_moved)
 }
+
+/// Whether a key that has `last` must not take `change`. A replica that takes over sends the rest of a transaction at positions of its
+/// own, which nothing tells from a repeat's. MySQL's rows are whole, so a repeat of that transaction ends as it did before.
+pub(super) fn is_outdated_by(change: &ChangeVersion, last: &ChangeVersion) -> bool {
+    let may_be_the_rest = !is_postgres(change) && change.transaction != 0 && change.transaction == last.transaction;
+    precedes(change, last)
+        && !may_be_the_rest
+        && !goes_on_from(change, last, change.changed_at_micros > last.changed_at_micros)
+}

@@ -1,12 +1,14 @@
 //! A connection to MySQL or MariaDB. Every value of a query comes as text.
 
+use std::time::Duration;
+
 use aws_lc_rs::digest::{Algorithm, SHA1_FOR_LEGACY_USE_ONLY, SHA256, digest};
 use aws_lc_rs::rsa::{OAEP_SHA1_MGF1SHA1, OaepPublicEncryptingKey, PublicEncryptingKey};
 use bytes::{BufMut, Bytes};
 use rustls::pki_types::SubjectPublicKeyInfoDer;
 use rustls::pki_types::pem::PemObject;
 use silt_core::{Error, Result};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::address::OriginAddress;
 use crate::socket::{CONNECT_TIMEOUT, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
@@ -18,6 +20,8 @@ const WITH_TLS: u32 = 0x800;
 const UTF8MB4: u8 = 45;
 /// A message that is this long goes on in the next packet.
 const FULL_PACKET_BYTES: usize = 0xff_ffff;
+/// The server counts a closed connection until it notices, which for a reader of its log takes two heartbeats.
+const LONGEST_CLOSING: Duration = Duration::from_secs(2);
 const SESSION: &str = "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', lock_wait_timeout = 2, net_write_timeout = 3600,
     wait_timeout = 86400, sql_select_limit = 18446744073709551615, autocommit = 1 /*M! , max_statement_time = 0 */ /*!80000 , max_execution_time = 0, information_schema_stats_expiry = 0 */";
 
@@ -87,9 +91,21 @@ pub(super) struct MysqlConnection {
 
 impl MysqlConnection {
     pub async fn open(address: &OriginAddress) -> Result<Self> {
-        let opening = timeout(CONNECT_TIMEOUT, Box::pin(Self::log_in(address))).await;
-        let mut connection = opening.map_err(|_| broken("there was no answer in 10 s"))??;
-        connection.execute(SESSION).await.map(|()| connection)
+        let began = Instant::now();
+        loop {
+            let opening = timeout(CONNECT_TIMEOUT, Box::pin(Self::log_in(address))).await;
+            match opening.map_err(|_| broken("there was no answer in 10 s"))? {
+                Ok(mut connection) => return connection.execute(SESSION).await.map(|()| connection),
+                Err(error) if is_one_too_many(&error) && began.elapsed() < LONGEST_CLOSING => {
+                    sleep(began.elapsed()).await
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub async fn quit(&mut self) -> Result<()> {
+        self.command(&[1]).await
     }
 
     async fn log_in(address: &OriginAddress) -> Result<Self> {
@@ -225,7 +241,16 @@ impl MysqlConnection {
 
 /// Whether the server has said that its log cannot be read from the position that was asked for.
 pub(super) fn is_gap(error: &Error) -> bool {
-    error.message.starts_with("MySQL's error 1236:")
+    has_code(error, 1236)
+}
+
+/// Whether the server or the user has no more connections.
+pub(super) fn is_one_too_many(error: &Error) -> bool {
+    [1040, 1203, 1226].into_iter().any(|code| has_code(error, code))
+}
+
+fn has_code(error: &Error, code: u16) -> bool {
+    error.message.starts_with(&format!("MySQL's error {code}:"))
 }
 
 fn masked(bytes: &[u8], mask: &[u8]) -> Vec<u8> {

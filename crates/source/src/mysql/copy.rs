@@ -10,7 +10,7 @@ use silt_core::catalog::{MirrorState, OriginColumn, OriginTable};
 use silt_core::{ColumnType, Error, Result};
 
 use super::binlog::LogStart;
-use super::connection::MysqlConnection;
+use super::connection::{MysqlConnection, is_one_too_many};
 use super::describe::{describe, identifier, is_of};
 use super::gtids::GtidSet;
 use super::patch::{TablePatch, read_patches};
@@ -46,7 +46,10 @@ pub(super) async fn snapshot(
     }
     let bytes: u64 = copy.sizes.iter().map(|size| size.bytes).sum();
     for _ in 0..bytes.div_ceil(RANGE_BYTES).clamp(1, MAX_CONNECTIONS) {
-        let mut reader = server.connect(&run.address()?).await?;
+        let mut reader = match server.connect(&run.address()?).await {
+            Err(error) if is_one_too_many(&error) && !copy.connections.is_empty() => break,
+            reader => reader?,
+        };
         reader.execute("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ").await?;
         copy.connections.push(SnapshotReader {
             origin: reader,
@@ -56,8 +59,6 @@ pub(super) async fn snapshot(
         });
     }
     let tables = Vec::from_iter(copy.tables.iter().map(|table| &table.found.table));
-    // With these, InnoDB locks the tables too, and so waits for a prepared XA transaction that has lost its session.
-    origin.execute("SET autocommit = 0, innodb_table_locks = 1, innodb_lock_wait_timeout = 1").await?;
     let (gtids, patches) =
         match begin_with_patches(LogProbe { run, server }, origin, &tables, &mut copy.connections).await? {
             Some(patched) => patched,
@@ -65,11 +66,10 @@ pub(super) async fn snapshot(
                 lock(origin, &tables).await?;
                 begin(&tables, &mut copy.connections).await?;
                 let gtids = executed(origin).await?;
-                origin.execute("UNLOCK TABLES").await?;
+                unlock(origin).await?;
                 (gtids, Vec::new())
             }
         };
-    origin.execute("SET autocommit = 1").await?;
     let patches = Vec::from_iter(patches.into_iter().map(Arc::new));
     for (table, range) in &mut copy.ranges {
         range.patch = patches.get(*table).cloned().unwrap_or_default();
@@ -94,7 +94,7 @@ async fn begin_with_patches(
     // A transaction is logged before snapshots can see it, and keeps its locks until they can.
     for table in tables {
         lock(origin, &[table]).await?;
-        origin.execute("UNLOCK TABLES").await?;
+        unlock(origin).await?;
     }
     begin(tables, readers).await?;
     let gtids = executed(origin).await?;
@@ -104,8 +104,12 @@ async fn begin_with_patches(
     }
     // MySQL tells its log's length before it has synced and can send that much. Within a file, only transactions add to it.
     let awaits_end = !origin.is_mariadb && end.0 == end_before.0;
+    // The user may have no connection to spare.
+    origin.quit().await?;
     let log = probe.read(if awaits_end { LogStart::After(&start) } else { LogStart::Near(&start) }).await?;
-    read_patches(log, start, (&end.0, end.1), tables).await
+    let patched = read_patches(log, start, (&end.0, end.1), tables).await?;
+    *origin = probe.server.connect(&probe.run.address()?).await?;
+    Ok(patched)
 }
 
 /// Waits for the tables' writers, and gives up after two seconds.
@@ -114,8 +118,15 @@ async fn lock(origin: &mut MysqlConnection, tables: &[&OriginTable]) -> Result<(
     if names.is_empty() {
         return Ok(());
     }
+    // With these, InnoDB locks the tables too, and so waits for a prepared XA transaction that has lost its session.
+    origin.execute("SET autocommit = 0, innodb_table_locks = 1, innodb_lock_wait_timeout = 1").await?;
     let locked = origin.execute(&format!("LOCK TABLES {} READ", names.join(" READ, "))).await;
     locked.map_err(|error| error.context("waiting for the open or prepared transactions on its tables"))
+}
+
+async fn unlock(origin: &mut MysqlConnection) -> Result<()> {
+    origin.execute("UNLOCK TABLES").await?;
+    origin.execute("SET autocommit = 1").await
 }
 
 async fn begin(tables: &[&OriginTable], readers: &mut [SnapshotReader]) -> Result<()> {
@@ -224,6 +235,6 @@ impl RangeReader for SnapshotReader {
     }
 
     async fn finish(mut self) -> Result<()> {
-        self.origin.command(&[1]).await
+        self.origin.quit().await
     }
 }

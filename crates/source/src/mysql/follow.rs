@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, pending};
 use futures::{FutureExt, StreamExt};
 use silt_core::catalog::MirrorState;
 use silt_core::{Result, UnixMillis};
@@ -39,7 +39,11 @@ pub(super) async fn follow(
     goal: Option<GtidSet>,
 ) -> Result<Transaction, SourceSetback> {
     let received = known_gtids(run)?;
-    let ends = watch(run.clone(), witness.server.connect(&run.address()?).await?, witness.server);
+    let ends = match goal {
+        // A copy may hold all the user's other connections.
+        Some(_) => pending().boxed(),
+        None => watch(run.clone(), witness.server.connect(&run.address()?).await?, witness.server),
+    };
     binlog::request(run, &mut origin, LogStart::After(&received)).await?;
     let followed = run.source.tables.iter().enumerate().filter(|(_, table)| table.state == MirrorState::Following);
     let mut follower = BinlogFollower {
@@ -221,8 +225,11 @@ impl BinlogFollower<'_> {
         if types.len() == known.columns.len() || self.widths.insert(place, types.len()) == Some(types.len()) {
             return Ok(true);
         }
+        // This connection takes the place of the watch's.
+        self.ends = pending().boxed();
         let mut origin = self.witness.server.connect(&self.applier.run.address()?).boxed().await?;
         let found = describe(&mut origin, [known.schema.clone(), known.name.clone()]).boxed().await?;
+        self.ends = watch(self.applier.run.clone(), origin, self.witness.server);
         Ok(found.table.columns == known.columns)
     }
 

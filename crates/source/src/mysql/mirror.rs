@@ -10,7 +10,7 @@ use super::connection::{MysqlConnection, is_gap};
 use super::copy::snapshot;
 use super::follow::{follow, known_gtids};
 use super::gtids::GtidSet;
-use super::server::{Omitted, ServerState, executed, identity, lacks};
+use super::server::{Omitted, ServerState, executed, identity, lacks, log_end};
 use super::witness::{BinlogWitness, LogProbe, ServerHistory, connection_fingerprint};
 use crate::install::install;
 use crate::run::{SourceRun, SourceSetback, cannot_follow};
@@ -94,7 +94,9 @@ async fn history(
     let probe = LogProbe { run, server };
     match known {
         Some(known) => probe.prove(origin, position, known).await,
-        None if probe.can_follow(position).await? => probe.witness(origin, position).await.map(ServerHistory::Proved),
+        None if probe.can_follow(position).await? => {
+            probe.witness(log_end(origin).await?, position).await.map(ServerHistory::Proved)
+        }
         None => Ok(ServerHistory::Doubted("the server's log does not go on from the source's position")),
     }
 }
@@ -117,7 +119,9 @@ async fn copy(
     if !goal.covers(&known_gtids(run)?) {
         return Err(Error::retry("the server has yet to commit a transaction that it sent").into());
     }
-    let at_goal = LogProbe { run, server }.witness(&mut origin, &goal).await?;
+    let end = log_end(&mut origin).await?;
+    origin.quit().await?;
+    let at_goal = LogProbe { run, server }.witness(end, &goal).await?;
     let name = run.source.slot.as_ref().map_or_else(|| run.slots().own(), |slot| slot.name.clone());
     let slot = SourceSlot { name, timeline: goal.text() };
     install(run, rows, slot, goal.position(), |run| catch_up(run, proved, goal, at_goal).boxed()).boxed().await
@@ -133,8 +137,9 @@ async fn catch_up(
         Some(proved) if follows_any(run) && !known_gtids(run)?.covers(&goal) => {
             let mut origin = MysqlConnection::open(&run.address()?).await?;
             let server = ServerState::read(&mut origin).await?;
-            if let ServerHistory::Doubted(why) =
-                history(run, &mut origin, server, &goal, Some(&at_goal)).boxed().await?
+            if server != at_goal.server
+                && let ServerHistory::Doubted(why) =
+                    history(run, &mut origin, server, &goal, Some(&at_goal)).boxed().await?
             {
                 return Err(Error::retry(why).into());
             }

@@ -82,7 +82,8 @@ impl LogTrail {
             | BinlogEvent::Commit
             | BinlogEvent::Prepared => self.end_transaction(header),
             BinlogEvent::Statement { text, .. } => {
-                self.add_change(text.as_bytes(), header);
+                // A replica of MariaDB adds these words to the drop of a table or a sequence.
+                text.splitn(2, " if exists").for_each(|part| self.add_change(part.as_bytes(), header));
                 if self.stage == TransactionStage::Announced {
                     self.end_transaction(header);
                 }

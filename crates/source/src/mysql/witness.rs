@@ -16,7 +16,7 @@ use silt_core::catalog::SourceServer;
 use super::binlog::{self, BinlogEvent, LogStart};
 use super::connection::{MysqlConnection, is_gap};
 use super::gtids::{Gtid, GtidSet};
-use super::server::{ServerState, fingerprint, log_end};
+use super::server::{ServerState, fingerprint};
 use super::trail::{LogPlace, LogTrail, SeenTransaction};
 use crate::run::SourceRun;
 use crate::socket::number;
@@ -95,9 +95,8 @@ pub(super) struct LogProbe<'a> {
 }
 
 impl LogProbe<'_> {
-    /// The witness of a position that was not reached by following.
-    pub async fn witness(&self, origin: &mut MysqlConnection, position: &GtidSet) -> Result<BinlogWitness> {
-        let (name, offset) = log_end(origin).await?;
+    /// The witness of a position that was not reached by following, from the file and offset at which the log now ends.
+    pub async fn witness(&self, (name, offset): (String, u64), position: &GtidSet) -> Result<BinlogWitness> {
         let mut reader = self.read(LogStart::File(&name, LogPlace::FIRST_OFFSET)).await?;
         while !matches!(reader.next().await?, Some(BinlogEvent::FileBegun { .. }) | None) {}
         let place = LogPlace { offset, ..reader.trail.place };

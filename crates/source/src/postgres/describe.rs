@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use silt_core::catalog::{OriginColumn, OriginKeyVersion, OriginPartition, OriginTable};
 use silt_core::{ColumnType, Result};
@@ -30,22 +29,9 @@ pub(crate) struct FoundTable {
     pub backfills: Vec<Option<String>>,
     /// The numbers of the columns for which its partitions do not agree on that.
     pub unsure_backfills: Vec<i16>,
-    /// By the types of the columns that hold them.
-    pub enums: BTreeMap<u32, FoundEnum>,
-}
-
-#[derive(Clone, PartialEq)]
-pub(crate) struct FoundEnum {
-    pub nesting: LabelNesting,
-    /// For each label, the transaction that gave it that name.
-    pub named_by: BTreeMap<Bytes, u32>,
-}
-
-/// What a column's values have around their labels. If they have both, the array is outermost.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct LabelNesting {
-    pub in_array: bool,
-    pub in_ranges: bool,
+    /// A look finds these two, which are of the time since the mirror's description.
+    pub has_renamed_new_label: bool,
+    pub has_lapsed_publication: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -177,6 +163,7 @@ async fn add_relations(
 async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [FoundTable]) -> Result<()> {
     // VACUUM FULL updates the row of a column that was added with a default. ALTER … TYPE makes the default anew as well.
     // Each label is listed with its text, and again with its writer, which shows that it was renamed and given its name back.
+    // `v` is the type that is inside all of a column's domains, arrays and ranges.
     let sql = format!(
         "{tree}, backfills AS (
             SELECT place, attname, min(text) AS text, count(DISTINCT text) > 1 AS is_unsure
@@ -188,22 +175,23 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
             array_position((k.indkey::int2[])[0:k.indnkeyatts - 1], a.attnum), b.oid,
             CASE t.typtype WHEN 'd' THEN t.typtypmod ELSE a.atttypmod END,
             CASE WHEN a.attgenerated <> '' THEN 'is generated, so the log lacks its values'
-                WHEN 'c' IN (b.typtype, e.typtype) THEN 'has a composite type, which can change unseen'
+                WHEN v.typtype = 'c' THEN 'has a composite type, which can change unseen'
                 WHEN 'd' IN (b.typtype, e.typtype) THEN 'has a domain inside a domain or an array, which is not supported' END,
             (SELECT string_agg(format('%s=%s %1$s@%3$s', oid, md5(enumlabel), xmin), ' ' ORDER BY oid) FROM pg_enum WHERE enumtypid = v.oid),
             f.text, f.is_unsure,
-            CASE WHEN (SELECT typtype FROM pg_type WHERE oid = v.oid) = 'e' THEN (SELECT coalesce(json_object_agg(enumlabel, xmin::text::bigint), '{{}}')
-                FROM pg_enum WHERE enumtypid = v.oid) END,
-            e.oid IS NOT NULL, coalesce(e.typtype, b.typtype) IN ('r', 'm'),
             CASE WHEN v.oid = 'money'::regtype THEN (SELECT reset_val FROM pg_settings WHERE name = 'lc_monetary') END
         FROM tree JOIN pg_class c ON c.oid = tree.oid AND attached_by IS NULL {KEY_OF_C}
             JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
             JOIN pg_type t ON t.oid = a.atttypid
             JOIN pg_type b ON b.oid = CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.oid END
             LEFT JOIN pg_type e ON e.oid = b.typelem
-            CROSS JOIN LATERAL (SELECT CASE WHEN coalesce(e.typtype, b.typtype) IN ('r', 'm')
-                THEN (SELECT rngsubtype FROM pg_range WHERE coalesce(e.oid, b.oid) IN (rngtypid, rngmultitypid))
-                ELSE coalesce(e.oid, b.oid) END) v (oid)
+            CROSS JOIN LATERAL (WITH RECURSIVE layers AS (
+                    SELECT 0 AS depth, b.oid, b.typtype, b.typbasetype, b.typelem
+                    UNION ALL SELECT depth + 1, i.* FROM layers l, LATERAL (SELECT oid, typtype, typbasetype, typelem FROM pg_type
+                        WHERE oid = CASE WHEN l.typtype = 'd' THEN l.typbasetype
+                            WHEN l.typtype IN ('r', 'm') THEN (SELECT rngsubtype FROM pg_range WHERE l.oid IN (rngtypid, rngmultitypid))
+                            ELSE nullif(l.typelem, 0) END LIMIT 1) i)
+                SELECT oid, typtype FROM layers ORDER BY depth DESC LIMIT 1) v
             LEFT JOIN backfills f ON f.place = tree.place AND f.attname = a.attname
         ORDER BY tree.place, a.attnum"
     );
@@ -222,9 +210,6 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
         labels,
         backfill,
         is_unsure,
-        named_by,
-        is_array,
-        is_range,
         money_locale,
     ] in origin.query_prepared(sql).await?
     {
@@ -249,12 +234,6 @@ async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [Fou
         table.labels.extend(labels.split_whitespace().map(|label| format!("{at} {label}")));
         if !money_locale.is_empty() {
             table.labels.push(format!("{at} {MONEY_LABEL}{money_locale}"));
-        }
-        if !named_by.is_empty() {
-            let named_by: BTreeMap<String, u32> = serde_json::from_str(&named_by).map_err(|_| malformed())?;
-            let named_by = named_by.into_iter().map(|(label, namer)| (label.into(), namer)).collect();
-            let nesting = LabelNesting { in_array: is_array == "t", in_ranges: is_range == "t" };
-            found.enums.insert(number(&ty)?, FoundEnum { nesting, named_by });
         }
         found.backfills.push(backfill.strip_prefix('=').map(str::to_owned));
         found.unsure_backfills.extend((is_unsure == "t").then_some(at));

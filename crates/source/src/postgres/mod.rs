@@ -5,5 +5,6 @@ pub mod describe;
 pub mod inspect;
 pub mod pgoutput;
 pub mod slot;
+pub mod updates;
 pub mod visibility;
 pub mod witness;

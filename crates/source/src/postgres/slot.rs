@@ -16,6 +16,8 @@ use super::connection::{OriginConnection, parse_position, position_text};
 use super::describe::quoted_name;
 use crate::socket::{malformed, number};
 
+pub(super) const SENDS_EVERYTHING: &str = "pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot";
+
 pub(crate) struct RunSlots {
     pub publication: String,
     /// A restore takes the generations back, so this comes first in their order.
@@ -123,7 +125,7 @@ impl RunSlots {
         Ok(Stamp { number, position: parse_position(&position)? })
     }
 
-    /// PostgreSQL's own error would suggest `OWNER TO`, which cannot be told from other changes of a publication, and so costs a copy.
+    /// PostgreSQL's own error would suggest `OWNER TO`, which costs a copy if the publication has been altered before.
     async fn check_owner(&self, origin: &mut OriginConnection) -> Result<()> {
         let sql = format!(
             "SELECT format('only its owner can comment on publication %s: GRANT %s TO %I', pubname, pubowner::regrole, current_user)
@@ -195,9 +197,7 @@ impl RunSlots {
     pub async fn publish(&self, origin: &mut OriginConnection, added: &[&OriginTable], kept: &[u32]) -> Result<()> {
         let name = &self.publication;
         let options = "(publish = 'insert, update, delete, truncate', publish_via_partition_root = true)";
-        let sql = format!(
-            "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot FROM pg_publication WHERE pubname = '{name}'"
-        );
+        let sql = format!("SELECT {SENDS_EVERYTHING} FROM pg_publication WHERE pubname = '{name}'");
         let mut steps = match origin.query(&sql).await?.pop() {
             None => vec![format!("CREATE PUBLICATION {name} WITH {options}")],
             Some([is_whole]) if is_whole != "t" => vec![format!("ALTER PUBLICATION {name} SET {options}")],
