@@ -23,6 +23,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Following PostgreSQL](following-postgresql.md): one commit for the copy, and what the stream does not tell
 - [Copies that mend](copies-that-mend.md): hidden tables, what DDL may have done, and where a password is kept
 - [Proving a mirror](proving-a-mirror.md): a witness for PostgreSQL's history, and a look before every commit
+- [Comparing a mirror](comparing-a-mirror.md): why a MySQL source reads its tables again after a restart
 - [Replacing a shard](replacing-a-shard.md): an alias for its new rows, and who clears up
 - [Proving a mirror of MySQL](proving-a-mysql-mirror.md): a witness with nothing written in the server, and a copy that locks one table at a time
 - [Following MySQL](following-mysql.md): GTIDs in one number, and DDL that is not parsed
@@ -350,6 +351,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-306: A new label in a range is renamed unnoticed](bugs/a-306-renamed-label-in-a-range.md)
 - [A-307: An update hides the truncation of a new partition](bugs/a-307-first-key-comes-back-by-an-update.md)
 - [C-31: Another user of the machine can stop the log](bugs/c-31-any-local-user-is-obeyed.md)
+- [C-32: A plain password goes to any database that answers](bugs/c-32-plain-password-to-a-database.md)
 - [E-1: After `REASSIGN OWNED`, the old owner can still undrop a table](bugs/e-1-reassign-owned-misses-dropped-tables.md)
 - [E-2: Dropping a table undoes a `REVOKE` on its schema](bugs/e-2-drop-undoes-revoke-of-schema.md)
 - [E-3: In the past, a view runs its new owner's query with its old owner's rights](bugs/e-3-view-lends-former-owners-rights.md)
@@ -370,6 +372,21 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-346: A column that is sent in place of another gets its values](bugs/a-346-column-sent-in-place-of-another.md)
 - [A-347: An upgrade amid Connect's repeats leaves rows in the past](bugs/a-347-upgrade-amid-repeats.md)
 - [A-348: A MySQL user with two connections no longer goes on](bugs/a-348-two-connections-to-mysql.md)
+- [A-370: A replica's own old writes undo newer rows](bugs/a-370-old-writes-of-a-replica.md)
+- [A-371: A recovery that skips a transaction is missed](bugs/a-371-skipped-transaction.md)
+- [A-372: A restore that leaves the log alone is missed](bugs/a-372-restore-beside-the-log.md)
+- [A-373: A row that only the new primary has is missed](bugs/a-373-row-of-the-new-primary.md)
+- [A-374: `ANALYZE` on a followed replica loses rows, or stops the source](bugs/a-374-analyze-on-a-replica.md)
+- [A-375: A view shows another column after `ADD COLUMN … AFTER`](bugs/a-375-view-counts-columns.md)
+- [A-376: A failover stops the source if the replica's log lacks its last transaction](bugs/a-376-replica-lacks-the-last-in-its-log.md)
+- [A-377: A partition that another role makes stops the source](bugs/a-377-partition-of-another-role.md)
+- [A-378: A wider `NUMERIC` or a moved column stops a source that has views](bugs/a-378-column-moves-or-widens-under-a-view.md)
+- [A-379: A migration that makes and uses an enum costs a copy](bugs/a-379-new-enum-in-one-migration.md)
+- [A-380: A partition's first row under a savepoint costs a copy](bugs/a-380-first-row-under-a-savepoint.md)
+- [A-381: A new column and then a new partition cost a copy](bugs/a-381-new-column-then-partition.md)
+- [A-382: Statements in other databases have every table copied](bugs/a-382-statements-in-other-databases.md)
+- [A-383: A new password after a failover costs a copy](bugs/a-383-password-after-a-failover.md)
+- [A-384: Three odd values differ between the copy and the log](bugs/a-384-odd-values-by-copy-and-log.md)
 - [E-5: `UNDROP` undoes a `REVOKE` and a `DROP OWNED`](bugs/e-5-undrop-undoes-revoke.md)
 - [E-6: After a source's new copy, `VACUUM FULL` names no snapshot or clone](bugs/e-6-notice-forgets-a-copied-mirror.md)
 - [E-7: A materialized view leaks the groups that it hides](bugs/e-7-materialized-view-leaks-groups.md)

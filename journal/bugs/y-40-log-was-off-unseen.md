@@ -2,10 +2,12 @@
 
 **Found by** the model that fixed G-10, by reading.
 
-**How it shows.** While the source is paused, the server runs without `log_bin`, takes a write, and restarts with it. The mirror lacks that row, with no error.
+**How it showed.** While the source was paused, the server ran without `log_bin`, took a write, and restarted with it. The mirror lacked that row, with no error.
 
 **Cause.** Such a run leaves nothing in the log or the GTIDs. It looks like a server that was down for that long.
 
-**It is open.** The only proof would be to read every table again after each restart. Any replica misses these writes too.
+**Fix.** The source [compares its rows](../comparing-a-mirror.md) with those of a server that has restarted or been replaced.
 
-**Test.** `a_run_without_the_log_is_noticed_after_a_pause`, which is expected to fail.
+**Test.** The cases of Y-40 in `tests/bugs/cases.txt`.
+
+**Cost.** Both sides read every table after each restart of the server.

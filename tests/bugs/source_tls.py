@@ -3,12 +3,15 @@
 import itertools
 import pathlib
 import shutil
+import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
 from harness import SILT, Cluster, case, outcome
-from sources import Origin, expect_mirror
+from source_mysql import MYSQLD, URL, Mysql
+from sources import PASSWORD, Origin, expect_mirror, refusal
 
 MODES = "disable", "allow", "prefer", "require", "verify-ca", "verify-full"
 
@@ -23,6 +26,7 @@ def libpq_connects(url):
 
 @case
 def each_sslmode_lets_in_what_libpq_does():
+    """But a plain password goes only to a verified server."""
     with Origin() as origin, Cluster() as cluster:
         owner, client = origin.owner(), cluster.connect()
         owner.execute("CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (0)")
@@ -35,7 +39,7 @@ def each_sslmode_lets_in_what_libpq_does():
         # The certificate lacks the second address.
         origin.ask("ALTER SYSTEM SET listen_addresses = '127.0.0.1,127.0.0.2'")
         identity = f"&sslcert={right}/node/node.crt&sslkey={right}/node/node.key"
-        extras = "", f"&sslrootcert={right}/ca.crt", f"&sslrootcert={wrong}/ca.crt", identity
+        extras = "", f"&sslrootcert={right}/ca.crt", f"&sslrootcert={wrong}/ca.crt", identity, f"{identity}&sslrootcert={right}/ca.crt"
         verdicts = set()
         for has_tls, rule in (
             ("off", "host all feeder all scram-sha-256"),
@@ -52,10 +56,45 @@ def each_sslmode_lets_in_what_libpq_does():
                 said = outcome(client, f"CREATE SOURCE s FROM POSTGRES '{url}' FOR ALL TABLES")
                 client.execute("ROLLBACK")
                 verdicts.add(said)
-                assert (said == "CREATE SOURCE") == libpq_connects(url), f"with {rule}, {url} gave {said}"
+                would_leak = " password " in rule and "sslrootcert" not in url
+                assert (said == "CREATE SOURCE") == (libpq_connects(url) and not would_leak), f"with {rule}, {url} gave {said}"
         assert verdicts == {"CREATE SOURCE", "08001", "22023"}, verdicts
 
         client.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}?sslmode=verify-full{extras[1]}' FOR ALL TABLES")
         expect_mirror(client, origin.owner(), "t")
         origin.ask("INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, 3000) i")
         expect_mirror(client, origin.owner(), "t")
+
+
+@case
+def mysqls_whole_password_goes_only_to_a_verified_server():
+    """C-32: the address is the case's own, in its namespace. MariaDB never asks for the whole password, so a mock does."""
+    host = "192.0.2.1"
+    subprocess.run(["ip", "address", "add", f"{host}/32", "dev", "lo"], check=True)
+    url = URL.replace("127.0.0.1", host)
+
+    def ask_for_the_password(listener):
+        with listener.accept()[0] as peer, peer.makefile("rb") as incoming:
+
+            def exchange(sequence, body):
+                peer.sendall(len(body).to_bytes(3, "little") + bytes([sequence]) + body)
+                return incoming.read(int.from_bytes(incoming.read(4)[:3], "little"))
+
+            exchange(0, b"\x0a9.0.0\0" + bytes(31) + b"123456789012\0")
+            return exchange(2, b"\x01\x04")
+
+    with Cluster() as cluster:
+        client = cluster.connect()
+        with socket.create_server((host, 3306)) as listener, ThreadPoolExecutor() as pool:
+            listener.settimeout(60)
+            answer = pool.submit(ask_for_the_password, listener)
+            said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
+            assert answer.result() == b"" and "sslrootcert" in said and PASSWORD not in said, said
+        if not MYSQLD:
+            return
+        with Mysql(f"--bind-address={host}") as origin:
+            origin.ask("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+            assert "sslrootcert" in refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
+            client.execute(f"CREATE SOURCE s FROM MYSQL '{url}?sslmode=verify-ca&sslrootcert={origin.dir}/data/ca.pem' FOR ALL TABLES")
+            origin.expect_mirror(client, "t")
+            assert "once it restarts" in refusal(client, f"CREATE SOURCE other FROM MYSQL '{url}' FOR ALL TABLES")

@@ -15,6 +15,7 @@ use silt_sql::types::{TimeZone, input};
 use silt_txn::checks;
 use silt_txn::overlay::RowsByKey;
 use silt_txn::table_write::{TableWrite, keys_of};
+use silt_txn::values::assign::OutputColumn;
 use silt_txn::values::rows::RowWriter;
 use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
@@ -92,6 +93,28 @@ impl MirrorRows {
     pub fn upsert(&mut self) -> Result<()> {
         self.set_shard();
         self.rows.upsert()
+    }
+
+    pub fn set_all(&mut self, row: &SentRow) -> Result<()> {
+        for (column, value) in row.iter().enumerate() {
+            self.set(column, if let SentValue::Text(text) = value { Some(text) } else { None })?;
+        }
+        Ok(())
+    }
+
+    /// A row that is deleted needs only its key.
+    pub fn add(&mut self, row: &SentRow, is_deleted: bool) -> Result<()> {
+        self.set_all(row)?;
+        self.set_shard();
+        if is_deleted { self.rows.delete() } else { self.rows.upsert() }
+    }
+
+    pub fn upsert_output(&mut self, outputs: &[OutputColumn], row: usize) -> Result<()> {
+        outputs
+            .iter()
+            .zip(&self.targets)
+            .try_for_each(|(output, &column)| self.rows.set_output(column, output, row))?;
+        self.upsert()
     }
 
     pub fn is_full(&self) -> bool {

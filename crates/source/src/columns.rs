@@ -70,7 +70,7 @@ pub(crate) fn alterations(known: &OriginTable, found: &FoundTable, keeps_rows: b
         let namesake = known.columns.iter().find(|old| old.name == new.name);
         let old = match known.oid == found.table.oid && known.oid != 0 {
             true => known.columns.iter().find(|old| old.number == new.number && namesake.is_none_or(|it| it == *old)),
-            false => namesake.filter(|old| kept.last() < Some(&old.number)),
+            false => namesake.filter(|old| !keeps_rows || kept.last() < Some(&old.number)),
         };
         let Some(old) = old.filter(|old| old.held_as.widens_to(new.held_as)) else {
             let read = |text: &String| {
@@ -81,11 +81,13 @@ pub(crate) fn alterations(known: &OriginTable, found: &FoundTable, keeps_rows: b
             changes.push(addition(new, backfill.as_ref().filter(|_| keeps_rows).map_or(Ok(Value::Null), read)?));
             continue;
         };
+        // Views that count columns must be rewritten if one has moved, and any alteration sees to that.
+        let has_moved = kept.last() > Some(&old.number);
         kept.push(old.number);
         if old.name != new.name {
             changes.push(Alteration::RenameColumn { name: old.name.clone(), to: new.name.clone() });
         }
-        if old.held_as != new.held_as {
+        if old.held_as != new.held_as || has_moved {
             changes.push(Alteration::WidenColumn { name: new.name.clone(), to: new.held_as });
         }
     }

@@ -178,7 +178,7 @@ async fn commit_unless_relabelled(origin: &mut OriginConnection) -> Result<()> {
 
 /// A query finds its table and columns by their present names, and a table that was rewritten after the snapshot reads as empty in it.
 async fn lock_unchanged(origin: &mut OriginConnection, leaf: &FoundLeaf) -> Result<()> {
-    let FoundLeaf { quoted_name, oid, file } = leaf;
+    let FoundLeaf { quoted_name, oid, file, .. } = leaf;
     let sql = format!(
         "LOCK TABLE ONLY {quoted_name} IN ACCESS SHARE MODE;
         SELECT pg_relation_filenode({}) = {file} AND bool_and(attname::text IS NOT DISTINCT FROM

@@ -174,7 +174,7 @@ async fn add_batch(transaction: &mut Transaction, table: &Arc<Table>, batch: Bat
 }
 
 /// Reads one batch, and returns whether it is the last.
-async fn fill(origin: &mut impl RangeReader, table: &OriginTable, rows: &mut MirrorRows) -> Result<bool> {
+pub(crate) async fn fill(origin: &mut impl RangeReader, table: &OriginTable, rows: &mut MirrorRows) -> Result<bool> {
     while !rows.is_full() {
         if !origin.read_row(table, rows).await? {
             return Ok(true);

@@ -44,6 +44,8 @@ struct FirstRow {
 enum RowFate {
     Unknown,
     Survived,
+    /// A row has its key, and another writer: a savepoint of its transaction, unless the stream has a later change to tell of.
+    Resembled,
     Missed,
 }
 
@@ -83,7 +85,9 @@ impl Doubts {
             && !self.first_rows.iter().any(|it| it.partition == partition)
         {
             self.untouched.extend(change.new.map(|row| (key_of(table, row), self.first_rows.len())));
-            self.first_rows.push(FirstRow { partition, transaction, fate: RowFate::Unknown });
+            // The transaction that makes a partition must begin with an insert.
+            let fate = if change.is_insert { RowFate::Unknown } else { RowFate::Survived };
+            self.first_rows.push(FirstRow { partition, transaction, fate });
         }
     }
 
@@ -106,16 +110,25 @@ impl Doubts {
             row.fate = match keys.get(&at) {
                 _ if !visibility.is_since(maker, row.transaction) => RowFate::Survived,
                 _ if proved.contains(&(row.partition, row.transaction)) => RowFate::Survived,
-                Some(key) if row.is_there(origin, found, key, maker).await? => RowFate::Survived,
-                _ => RowFate::Missed,
+                Some(key) => row.seek(origin, found, key, maker).await?,
+                None => RowFate::Missed,
             };
-            has_missed |= row.fate == RowFate::Missed;
+            has_missed |= row.fate != RowFate::Survived;
         }
         Ok(has_missed)
     }
 
+    /// Call it once the stream has all that was committed when the rows were sought.
+    pub fn note_caught_up(&mut self) {
+        for &at in self.untouched.values() {
+            if self.first_rows[at].fate == RowFate::Resembled {
+                self.first_rows[at].fate = RowFate::Survived;
+            }
+        }
+    }
+
     pub fn has_missed_row(&self) -> bool {
-        self.first_rows.iter().any(|row| row.fate == RowFate::Missed)
+        self.first_rows.iter().any(|row| matches!(row.fate, RowFate::Missed | RowFate::Resembled))
     }
 
     pub fn survivors(&self) -> impl Iterator<Item = (u32, u32)> {
@@ -143,23 +156,29 @@ pub(crate) struct NotedChange<'a> {
 }
 
 impl FirstRow {
-    async fn is_there(
+    async fn seek(
         &self,
         origin: &mut OriginConnection,
         found: &FoundTable,
         key: &[Bytes],
         maker: u32,
-    ) -> Result<bool> {
-        let Some(leaf) = found.leaves.iter().find(|leaf| leaf.oid == self.partition) else { return Ok(false) };
+    ) -> Result<RowFate> {
+        let Some(leaf) = found.leaves.iter().find(|leaf| leaf.oid == self.partition && leaf.is_readable) else {
+            return Ok(RowFate::Missed);
+        };
         let mut sql = format!(
-            "SELECT FROM ONLY {} WHERE ctid < '({FIRST_PAGES},0)' AND xmin::text IN ('{}', '{maker}')",
-            leaf.quoted_name, self.transaction
+            "SELECT xmin::text IN ('{}', '{maker}') FROM ONLY {} WHERE ctid < '({FIRST_PAGES},0)'",
+            self.transaction, leaf.quoted_name
         );
         // The operators of an extension's type are not on the search path, so the values are compared as the stream spells them.
         for (column, text) in found.table.columns.iter().filter(|column| column.key_place.is_some()).zip(key) {
             let text = escape_literal(&String::from_utf8_lossy(text));
             sql += &format!(" AND format('%s', {}) = {text}", escape_identifier(&column.name));
         }
-        Ok(!origin.query::<0>(&format!("{sql} LIMIT 1")).await?.is_empty())
+        Ok(match origin.query(&format!("{sql} LIMIT 1")).await?.pop() {
+            Some([is_its_own]) if is_its_own == "t" => RowFate::Survived,
+            Some(_) => RowFate::Resembled,
+            None => RowFate::Missed,
+        })
     }
 }

@@ -426,6 +426,8 @@ impl<'a> SlotFollower<'a> {
         }
         if has_missed {
             self.awaited = Some(self.stamp().await?);
+        } else if self.has_passed_awaited() {
+            self.tables.values_mut().for_each(|table| table.doubts.note_caught_up());
         }
         Ok(())
     }

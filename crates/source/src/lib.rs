@@ -29,6 +29,7 @@ mod mysql;
 mod node;
 mod postgres;
 mod rewrite;
+mod row_sum;
 mod run;
 mod shard_copy;
 mod shards;

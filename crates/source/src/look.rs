@@ -76,6 +76,7 @@ async fn look_after(run: &SourceRun, origin: &mut OriginConnection, transactions
     for (known, found) in run.source.tables.iter().zip(&mut tables) {
         doubt_partitions(origin, &known.origin, found).await?;
         if known.state == MirrorState::Following {
+            found.obstacles.retain(|obstacle| !found.obstacles_to_copy.contains(obstacle));
             found.has_renamed_new_label =
                 updates::has_renamed_new_label(origin, &run.source.publication, &known.origin, &found.table).await?;
             found.has_lapsed_publication = updates::may_have_lapsed(origin, &known.origin, &found.table).await?;

@@ -137,9 +137,11 @@ async fn reconnect_mysql(
         workspace.push_ddl(Ddl::Source(SourceDdl::Note(source.task, SourceEvent::Described(moved)))).await?;
     }
     let known = &source.server.identity;
+    // Its task can then tell whether the server has the history, as one that has taken over does.
+    let has_witness = !workspace.resources().engine.log().offsets(source.task).await?.is_empty();
     Ok(match needs_copy {
         true if identity == *known => identity + ANEW,
-        false if known.strip_suffix(ANEW) == Some(&identity) => known.clone(),
+        false if has_witness || known.strip_suffix(ANEW) == Some(&identity) => known.clone(),
         _ => identity,
     })
 }

@@ -19,6 +19,8 @@ use tokio::sync::Semaphore;
 const MAX_COPY_READERS: usize = 8;
 /// How many shards may be scanned for their rewrites. Each scan is a long query, beside those of users.
 const MAX_REWRITERS: usize = 2;
+/// Likewise, how many tables may be compared with their servers'.
+const MAX_COMPARERS: usize = 2;
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// How much of their streams all the sources may hold outside their transactions' buffers.
 const UNBUFFERED_BYTES: usize = 16 << 20;
@@ -33,6 +35,7 @@ pub(crate) struct SourceNode {
     pub alter_table: AlterTable,
     pub copy_readers: Semaphore,
     pub rewriters: Semaphore,
+    pub comparers: Semaphore,
     /// By the name of each position, how far the bucket alone has it.
     checkpointed: Mutex<BTreeMap<String, u64>>,
     sources: AtomicUsize,
@@ -47,6 +50,7 @@ impl SourceNode {
             alter_table,
             copy_readers,
             rewriters: Semaphore::new(MAX_REWRITERS),
+            comparers: Semaphore::new(MAX_COMPARERS),
             checkpointed: Mutex::default(),
             sources: AtomicUsize::new(0),
         }
@@ -54,6 +58,11 @@ impl SourceNode {
 
     pub fn log(&self) -> &LogClient {
         self.manager.resources().engine.log()
+    }
+
+    pub async fn position(&self, source: &DatabaseSource) -> Result<u64> {
+        let name = source.position_name();
+        Ok(self.log().sources().await?.iter().find(|(it, _)| *it == name).map_or(0, |(_, position)| *position))
     }
 
     pub fn checkpointed(&self, source: &DatabaseSource) -> u64 {

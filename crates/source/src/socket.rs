@@ -73,6 +73,15 @@ impl OriginSocket {
         matches!(self.stream, Either::Right(_))
     }
 
+    /// Whether no network lies between this node and what answers.
+    pub fn is_loopback(&self) -> bool {
+        let stream = match &self.stream {
+            Either::Left(plain) => plain,
+            Either::Right(encrypted) => encrypted.get_ref().0,
+        };
+        stream.peer_addr().is_ok_and(|peer| peer.ip().is_loopback())
+    }
+
     pub async fn send(&mut self, bytes: &[u8]) -> Result<()> {
         self.stream.write_all(bytes).await.map_err(broken)?;
         self.stream.flush().await.map_err(broken)

@@ -40,8 +40,7 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
     let Some(source) = catalog.sources.by_task.get(&claim.task).cloned() else { return Ok(()) };
     let owns_slot = catalog.epoch == source.epoch;
     drop(catalog);
-    let name = source.position_name();
-    let position = node.log().sources().await?.iter().find(|(it, _)| *it == name).map_or(0, |(_, position)| *position);
+    let position = node.position(&source).await?;
     let mut run = SourceRun {
         node,
         claim,

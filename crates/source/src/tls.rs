@@ -14,6 +14,7 @@ use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme
 use silt_core::{Error, Result};
 
 const MAX_FILE_BYTES: u64 = 4 << 20;
+pub(crate) const UNVERIFIED: &str = "a plain password is sent only to a verified server: give the URL sslrootcert, and sslmode=verify-full or verify-ca";
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum TlsMode {
@@ -81,6 +82,10 @@ impl TlsOptions {
 
     pub fn is_given(&self) -> bool {
         self.mode.is_some() || self.trusts_system || self.authorities.is_some() || self.certificate.is_some()
+    }
+
+    pub fn verifies_server(&self) -> bool {
+        self.trusts_system || self.authorities.is_some()
     }
 
     pub fn mode(&self) -> TlsMode {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::address::OriginAddress;
 use crate::socket::{CONNECT_TIMEOUT, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
-use crate::tls::TlsMode;
+use crate::tls::{TlsMode, UNVERIFIED};
 
 /// Long passwords, the protocol of 4.1, transactions, its logins, and plugins for those.
 const CAPABILITIES: u32 = 0x1 | 0x200 | 0x2000 | 0x8000 | 0x8_0000;
@@ -83,6 +83,8 @@ pub(super) struct MysqlConnection {
     /// The packets so far of a message that takes several.
     begun: Vec<u8>,
     pub is_mariadb: bool,
+    /// Whether this login would be refused once the server has restarted.
+    pub relies_on_cached_password: bool,
     /// The log has the rows of every table, so one that is too long need not be an error.
     pub cuts_long_messages: bool,
     /// Whether only the beginning of the last message was kept.
@@ -114,6 +116,7 @@ impl MysqlConnection {
             sequence: 0,
             begun: Vec::new(),
             is_mariadb: false,
+            relies_on_cached_password: false,
             cuts_long_messages: false,
             was_cut_short: false,
         };
@@ -139,6 +142,7 @@ impl MysqlConnection {
         )
         .await?;
         let password = [address.password.as_bytes(), &[0]].concat();
+        let is_trusted = me.socket.is_loopback() || (has_tls && address.tls.verifies_server());
         loop {
             let mut reply = me.receive().await?;
             match (reply.number(1)?, &reply.0[..]) {
@@ -148,7 +152,9 @@ impl MysqlConnection {
                     nonce = reply.0.iter().copied().take(20).collect();
                     me.send(&proof(&plugin, &address.password, &nonce)?).await?;
                 }
-                (1, [3]) => {}
+                (1, [3]) => me.relies_on_cached_password = !is_trusted,
+                // Whoever answers could also send a public key of their own.
+                (1, _) if !is_trusted => return Err(broken(UNVERIFIED)),
                 // The server has not seen this password since it started, and wants it whole.
                 (1, [4]) => me.send(if has_tls { &password } else { &[2] }).await?,
                 (1, key) => me.send(&encrypted(&masked(&password, &nonce), key).ok_or_else(malformed)?).await?,

@@ -46,17 +46,11 @@ pub(super) async fn snapshot(
     }
     let bytes: u64 = copy.sizes.iter().map(|size| size.bytes).sum();
     for _ in 0..bytes.div_ceil(RANGE_BYTES).clamp(1, MAX_CONNECTIONS) {
-        let mut reader = match server.connect(&run.address()?).await {
+        let reader = match server.connect(&run.address()?).await {
             Err(error) if is_one_too_many(&error) && !copy.connections.is_empty() => break,
             reader => reader?,
         };
-        reader.execute("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ").await?;
-        copy.connections.push(SnapshotReader {
-            origin: reader,
-            patch: Arc::default(),
-            patched_rows: Vec::new(),
-            row: Vec::new(),
-        });
+        copy.connections.push(SnapshotReader::new(reader).await?);
     }
     let tables = Vec::from_iter(copy.tables.iter().map(|table| &table.found.table));
     let (gtids, patches) =
@@ -106,8 +100,9 @@ async fn begin_with_patches(
     let awaits_end = !origin.is_mariadb && end.0 == end_before.0;
     // The user may have no connection to spare.
     origin.quit().await?;
-    let log = probe.read(if awaits_end { LogStart::After(&start) } else { LogStart::Near(&start) }).await?;
-    let patched = read_patches(log, start, (&end.0, end.1), tables).await?;
+    let mut log = probe.read(if awaits_end { LogStart::After(&start) } else { LogStart::Near(&start) }).await?;
+    let patched = read_patches(&mut log, start, |log, _| log.has_reached(&end), tables).await?;
+    drop(log);
     *origin = probe.server.connect(&probe.run.address()?).await?;
     Ok(patched)
 }
@@ -131,10 +126,10 @@ async fn unlock(origin: &mut MysqlConnection) -> Result<()> {
 
 async fn begin(tables: &[&OriginTable], readers: &mut [SnapshotReader]) -> Result<()> {
     let reads = Vec::from_iter(tables.iter().map(|table| format!("SELECT 1 FROM {} WHERE false", name_of(table))));
-    for SnapshotReader { origin, .. } in readers.iter_mut().filter(|_| !tables.is_empty()) {
-        origin.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY").await?;
+    for reader in readers.iter_mut().filter(|_| !tables.is_empty()) {
+        reader.begin().await?;
         // From here on, DDL waits for the copy.
-        origin.execute(&reads.join(" UNION ALL ")).await?;
+        reader.origin.execute(&reads.join(" UNION ALL ")).await?;
     }
     Ok(())
 }
@@ -175,8 +170,14 @@ pub(super) struct KeyRange {
     is_last: bool,
 }
 
+impl KeyRange {
+    pub fn whole() -> Self {
+        Self { condition: "true".into(), ..Self::default() }
+    }
+}
+
 pub(super) struct SnapshotReader {
-    origin: MysqlConnection,
+    pub origin: MysqlConnection,
     patch: Arc<TablePatch>,
     /// Those that it has yet to give.
     patched_rows: Vec<SentRow>,
@@ -184,6 +185,15 @@ pub(super) struct SnapshotReader {
 }
 
 impl SnapshotReader {
+    pub async fn new(mut origin: MysqlConnection) -> Result<Self> {
+        origin.execute("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ").await?;
+        Ok(Self { origin, patch: Arc::default(), patched_rows: Vec::new(), row: Vec::new() })
+    }
+
+    pub async fn begin(&mut self) -> Result<()> {
+        self.origin.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY").await
+    }
+
     /// Returns whether there is another row.
     async fn advance(&mut self, table: &OriginTable) -> Result<bool> {
         if let Some(row) = self.patched_rows.pop() {
@@ -228,9 +238,7 @@ impl RangeReader for SnapshotReader {
         if !self.advance(table).await? {
             return Ok(false);
         }
-        for (column, value) in self.row.iter().enumerate() {
-            rows.set(column, if let SentValue::Text(text) = value { Some(text) } else { None })?;
-        }
+        rows.set_all(&self.row)?;
         Ok(true)
     }
 

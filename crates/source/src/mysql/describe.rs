@@ -9,6 +9,7 @@ use super::values::kind;
 use crate::address::OriginAddress;
 use crate::postgres::describe::{FoundTable, quoted_name};
 use crate::socket::number;
+use crate::tls::UNVERIFIED;
 
 pub(super) fn identifier(name: &str) -> String {
     format!("`{}`", name.replace('`', "``"))
@@ -38,7 +39,10 @@ pub(crate) async fn inspect(
         found.push(describe(origin, name).await?);
     }
     let schemas = Vec::from_iter(found.iter().map(|found| found.table.schema.clone()));
-    let lacks = lacks(origin, &schemas).await?.into_iter().map(|lack| lack.text).collect();
+    let mut lacks = Vec::from_iter(lacks(origin, &schemas).await?.into_iter().map(|lack| lack.text));
+    if origin.relies_on_cached_password {
+        lacks.push(format!("the server will ask for the password once it restarts, and {UNVERIFIED}"));
+    }
     Ok((identity(origin).await?, lacks, found))
 }
 
@@ -110,6 +114,16 @@ pub(super) async fn describe(origin: &mut MysqlConnection, [schema, name]: [Stri
     Ok(FoundTable { backfills: vec![None; table.columns.len()], table, obstacles, ..FoundTable::default() })
 }
 
+/// Data version 16 did not tell ASCII from UTF-8.
+pub(super) fn has_same_columns(known: &OriginTable, found: &OriginTable) -> bool {
+    let is_same = |(old, new): (&OriginColumn, &OriginColumn)| {
+        old == new || (new.type_oid == kind::ASCII && *old == OriginColumn { type_oid: kind::PLAIN, ..new.clone() })
+    };
+    known.labels == found.labels
+        && known.columns.len() == found.columns.len()
+        && known.columns.iter().zip(&found.columns).all(is_same)
+}
+
 /// Turns `a','b''c` into the labels with a zero between them.
 fn labels_in(list: &str) -> String {
     let (mut letters, mut labels) = (list.chars(), String::new());
@@ -132,6 +146,7 @@ fn column_type(ty: &str, declared: &str, charset: &str, [precision, scale]: [u8;
     };
     Some(match ty {
         _ if declared.contains("COMPRESSED*/") || declared.ends_with("mariadb-5.3 */") => return None,
+        "year" if declared == "year(2)" => (kind::SHORT_YEAR, SmallInt),
         "tinyint" | "year" => integer(SmallInt, SmallInt),
         "smallint" => integer(SmallInt, Int),
         "mediumint" => integer(Int, Int),
@@ -156,7 +171,8 @@ fn column_type(ty: &str, declared: &str, charset: &str, [precision, scale]: [u8;
         "uuid" => (kind::UUID, Uuid),
         "inet4" | "inet6" => (kind::INET, Text),
         "char" | "varchar" | "tinytext" | "text" | "mediumtext" | "longtext" => match charset {
-            "utf8mb4" | "utf8mb3" | "utf8" | "ascii" => (kind::PLAIN, Text),
+            "utf8mb4" | "utf8mb3" | "utf8" => (kind::PLAIN, Text),
+            "ascii" => (kind::ASCII, Text),
             "latin1" => (kind::LATIN1, Text),
             _ => return None,
         },

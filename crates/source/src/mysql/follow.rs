@@ -11,10 +11,11 @@ use silt_core::{Result, UnixMillis};
 use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use super::binlog::{self, BinlogEvent, LogStart};
 use super::connection::{MysqlConnection, MysqlPacket};
-use super::describe::describe;
+use super::describe::{describe, has_same_columns};
 use super::gtids::GtidSet;
 use super::statement::{StatementKind, may_concern};
 use super::trail::LogTrail;
@@ -31,38 +32,45 @@ pub(super) fn known_gtids(run: &SourceRun) -> Result<GtidSet> {
     Ok(GtidSet::parse(run.source.slot.as_ref().map_or("", |slot| &slot.timeline))?.advanced_to(run.position))
 }
 
-/// The server must have shown the witness. With a goal, it returns the open transaction that has the last changes up to there.
+/// Stores them with the position, which stays as it is.
+pub(super) async fn commit_numbers(run: &mut SourceRun, numbers: Vec<(String, u64)>) -> Result<()> {
+    let mut transaction = run.begin().await?;
+    run.add_event(&mut transaction, SourceEvent::Timeline(known_gtids(run)?.text())).await?;
+    transaction.workspace().offsets = numbers;
+    run.commit_ddl(transaction, run.position).await
+}
+
+/// The server must have shown the witness, here and below. It returns only if it is given an `end`.
 pub(super) async fn follow(
     run: &mut SourceRun,
     mut origin: MysqlConnection,
     witness: BinlogWitness,
-    goal: Option<GtidSet>,
+    end: Option<CancellationToken>,
+) -> Result<(), SourceSetback> {
+    let server = witness.server;
+    let mut follower = BinlogFollower::start(run, &mut origin, witness).await?;
+    // What is to end it may need the user's other connection.
+    if end.is_none() {
+        let run = &follower.applier.run;
+        follower.ends = watch(SourceRun::clone(run), server.connect(&run.address()?).await?, server);
+    }
+    let outcome = follower.reach(&mut origin, None, end.unwrap_or_default()).await;
+    follower.applier.conclude(outcome).await
+}
+
+/// Returns the open transaction that has the last changes up to the goal.
+pub(super) async fn follow_to(
+    run: &mut SourceRun,
+    mut origin: MysqlConnection,
+    witness: BinlogWitness,
+    goal: GtidSet,
 ) -> Result<Transaction, SourceSetback> {
-    let received = known_gtids(run)?;
-    let ends = match goal {
-        // A copy may hold all the user's other connections.
-        Some(_) => pending().boxed(),
-        None => watch(run.clone(), witness.server.connect(&run.address()?).await?, witness.server),
+    let mut follower = BinlogFollower::start(run, &mut origin, witness).await?;
+    let outcome = async {
+        follower.reach(&mut origin, Some(&goal), CancellationToken::new()).await?;
+        Ok(follower.applier.take_settled().await?)
     };
-    binlog::request(run, &mut origin, LogStart::After(&received)).await?;
-    let followed = run.source.tables.iter().enumerate().filter(|(_, table)| table.state == MirrorState::Following);
-    let mut follower = BinlogFollower {
-        places: followed
-            .map(|(place, it)| ([it.origin.schema.clone().into(), it.origin.name.clone().into()], place))
-            .collect(),
-        is_held: run.source.tables.iter().any(|table| table.state == MirrorState::Stale),
-        applier: ChangeApplier::new(run),
-        mapped: BTreeMap::new(),
-        received,
-        received_at: None,
-        has_new_origin: false,
-        widths: BTreeMap::new(),
-        trail: LogTrail::at(witness.place, witness.last.clone()),
-        witness,
-        ends,
-        awaited_end: None,
-    };
-    let outcome = follower.reach(&mut origin, goal.as_ref()).await;
+    let outcome = outcome.await;
     follower.applier.conclude(outcome).await
 }
 
@@ -88,12 +96,35 @@ struct BinlogFollower<'a> {
     awaited_end: Option<LogEnd>,
 }
 
-impl BinlogFollower<'_> {
+impl<'a> BinlogFollower<'a> {
+    async fn start(run: &'a mut SourceRun, origin: &mut MysqlConnection, witness: BinlogWitness) -> Result<Self> {
+        let received = known_gtids(run)?;
+        binlog::request(run, origin, LogStart::After(&received)).await?;
+        let followed = run.source.tables.iter().enumerate().filter(|(_, table)| table.state == MirrorState::Following);
+        Ok(Self {
+            places: followed
+                .map(|(place, it)| ([it.origin.schema.clone().into(), it.origin.name.clone().into()], place))
+                .collect(),
+            is_held: run.source.tables.iter().any(|table| table.state == MirrorState::Stale),
+            applier: ChangeApplier::new(run),
+            mapped: BTreeMap::new(),
+            received,
+            received_at: None,
+            has_new_origin: false,
+            widths: BTreeMap::new(),
+            trail: LogTrail::at(witness.place, witness.last.clone()),
+            witness,
+            ends: pending().boxed(),
+            awaited_end: None,
+        })
+    }
+
     async fn reach(
         &mut self,
         origin: &mut MysqlConnection,
         goal: Option<&GtidSet>,
-    ) -> Result<Transaction, SourceSetback> {
+        end: CancellationToken,
+    ) -> Result<(), SourceSetback> {
         let mut is_due = false;
         loop {
             while let Some(packet) = origin.take_arrived()? {
@@ -102,7 +133,7 @@ impl BinlogFollower<'_> {
                     if !goal.covers(&self.received) {
                         return Err(self.all_stale("transactions in another order than their commits"));
                     }
-                    return Ok(self.applier.take_settled().await?);
+                    return Ok(());
                 }
                 if (is_due || self.applier.is_full) && self.commit().await? {
                     is_due = false;
@@ -123,6 +154,7 @@ impl BinlogFollower<'_> {
             }
             tokio::select! {
                 biased;
+                () = end.cancelled() => return Ok(self.applier.settle().await?),
                 outcome = self.applier.settle(), if self.applier.is_committing() => outcome?,
                 Some(end) = self.ends.next() => {
                     self.awaited_end.get_or_insert(end?);
@@ -230,13 +262,17 @@ impl BinlogFollower<'_> {
         let mut origin = self.witness.server.connect(&self.applier.run.address()?).boxed().await?;
         let found = describe(&mut origin, [known.schema.clone(), known.name.clone()]).boxed().await?;
         self.ends = watch(self.applier.run.clone(), origin, self.witness.server);
-        Ok(found.table.columns == known.columns)
+        Ok(has_same_columns(known, &found.table))
     }
 
     fn take_statement(&self, schema: &[u8], text: &str, kind: StatementKind) -> Result<(), SourceSetback> {
         match kind {
             StatementKind::Begin | StatementKind::Commit | StatementKind::Harmless => Ok(()),
-            StatementKind::Rollback | StatementKind::Other => Err(self.all_stale("a statement in place of its rows")),
+            StatementKind::Rollback | StatementKind::RollbackToSavepoint if self.mapped.is_empty() => Ok(()),
+            StatementKind::Rollback | StatementKind::RollbackToSavepoint => {
+                Err(stale(self.mapped.values().map(|(place, _)| *place).collect(), "rows that were rolled back"))
+            }
+            StatementKind::Other => Err(self.all_stale("a statement in place of its rows")),
             StatementKind::Ddl => {
                 let tables = &self.applier.run.source.tables;
                 let places = Vec::from_iter(

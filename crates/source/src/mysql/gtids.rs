@@ -78,8 +78,12 @@ impl GtidSet {
         self.0.iter().any(|own| own.origin == gtid.origin && own.last >= gtid.last)
     }
 
+    /// A replica of MariaDB that logs anything itself gives that the number of one of its primary's transactions.
     pub fn covers(&self, other: &Self) -> bool {
-        other.0.iter().all(|gtid| self.has(gtid))
+        other
+            .0
+            .iter()
+            .all(|gtid| self.0.iter().any(|own| own == gtid || (own.origin == gtid.origin && own.last > gtid.last)))
     }
 
     /// Returns whether the origin has changed, or `None` if the transaction is out of order. Only MariaDB may skip numbers.

@@ -6,9 +6,10 @@ use silt_core::{Error, Result};
 use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
 
+use super::compare::{UNCOMPARED, compare};
 use super::connection::{MysqlConnection, is_gap};
 use super::copy::snapshot;
-use super::follow::{follow, known_gtids};
+use super::follow::{commit_numbers, follow, follow_to, known_gtids};
 use super::gtids::GtidSet;
 use super::server::{Omitted, ServerState, executed, identity, lacks, log_end};
 use super::witness::{BinlogWitness, LogProbe, ServerHistory, connection_fingerprint};
@@ -23,7 +24,10 @@ pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
     if run.source.slot.is_none() {
         return copy(run, origin, server, None).boxed().await;
     }
-    let known = BinlogWitness::from_numbers(run.committed_witness().await?);
+    let numbers = run.committed_witness().await?;
+    let was_uncompared = numbers.iter().any(|(name, _)| name == UNCOMPARED);
+    let known = BinlogWitness::from_numbers(numbers);
+    let is_uncompared = was_uncompared || known.as_ref().is_some_and(|known| known.server.life != server.life);
     let is_meant = match &known {
         Some(known) => {
             known.server.installation == server.installation
@@ -34,19 +38,18 @@ pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
     let witness = match history(run, &mut origin, server, &known_gtids(run)?, known.as_ref()).boxed().await? {
         ServerHistory::Proved(witness) => witness,
         ServerHistory::Doubted(why) if !is_meant => return Err(another_server(why).into()),
-        ServerHistory::Doubted(why) if known.as_ref().is_some_and(|known| known.server.life != server.life) => {
-            return Ok(run.forget_position(why).await?);
-        }
-        ServerHistory::Doubted(why) => return Ok(run.abandon_slot(why).await?),
+        ServerHistory::Doubted(why) => return Ok(run.forget_position(why).await?),
     };
     if known.as_ref() != Some(&witness) {
-        let mut transaction = run.begin().await?;
-        run.add_event(&mut transaction, SourceEvent::Timeline(known_gtids(run)?.text())).await?;
-        transaction.workspace().offsets = witness.numbers();
-        run.commit_ddl(transaction, run.position).await?;
+        let mut numbers = witness.numbers();
+        numbers.push((UNCOMPARED.into(), is_uncompared.into()));
+        commit_numbers(run, numbers).await?;
     }
     let outcome = if run.source.needs_copy() {
         copy(run, origin, server, Some(witness)).boxed().await
+    } else if is_uncompared {
+        origin.quit().await?;
+        compare(run, witness).boxed().await
     } else {
         run.report(SourceState::Running, None).await?;
         follow(run, origin, witness, None).boxed().await.map(drop)
@@ -143,10 +146,13 @@ async fn catch_up(
             {
                 return Err(Error::retry(why).into());
             }
-            follow(run, origin, BinlogWitness { server, ..proved }, Some(goal)).await?
+            follow_to(run, origin, BinlogWitness { server, ..proved }, goal).await?
         }
         _ => run.begin().await?,
     };
     transaction.workspace().offsets = at_goal.numbers();
+    if !follows_any(run) {
+        transaction.workspace().offsets.push((UNCOMPARED.into(), 0));
+    }
     Ok(transaction)
 }

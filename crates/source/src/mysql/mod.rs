@@ -4,6 +4,7 @@
 //! that a copy found hold for every row that is followed after it. Nothing is made in the server, and so nothing is left there.
 
 mod binlog;
+mod compare;
 mod connection;
 mod copy;
 mod describe;

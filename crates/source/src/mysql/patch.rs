@@ -10,14 +10,15 @@
 use std::collections::BTreeMap;
 
 use silt_core::catalog::OriginTable;
+use silt_core::change::Batch;
 use silt_core::{Result, Value, key};
 use silt_sql::types::{TimeZone, input};
 
 use super::binlog::{self, BinlogEvent};
 use super::gtids::GtidSet;
-use super::server::fingerprint;
 use super::statement::{StatementKind, may_concern};
 use super::witness::LogReader;
+use crate::changes::MirrorRows;
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::socket::malformed;
 
@@ -25,7 +26,13 @@ const MAX_PATCH_BYTES: usize = 32 << 20;
 
 /// What became of each row of one table that was written, by its key.
 #[derive(Clone, Default)]
-pub(super) struct TablePatch(BTreeMap<Vec<u8>, Option<SentRow>>);
+pub(super) struct TablePatch(BTreeMap<Vec<u8>, LastChange>);
+
+#[derive(Clone)]
+struct LastChange {
+    row: SentRow,
+    is_delete: bool,
+}
 
 impl TablePatch {
     pub fn replaces(&self, table: &OriginTable, row: &SentRow) -> Result<bool> {
@@ -33,7 +40,11 @@ impl TablePatch {
     }
 
     pub fn rows(&self) -> Vec<SentRow> {
-        self.0.values().flatten().cloned().collect()
+        self.0.values().filter(|it| !it.is_delete).map(|it| it.row.clone()).collect()
+    }
+
+    pub fn encode(&self, rows: &mut MirrorRows) -> Result<Batch> {
+        self.0.values().try_for_each(|it| rows.add(&it.row, it.is_delete)).map(|()| rows.take_batch())
     }
 }
 
@@ -49,20 +60,19 @@ fn key_of(table: &OriginTable, row: &SentRow) -> Result<Vec<u8>> {
     Ok(key)
 }
 
-/// Reads the log from after `gtids` to a file's offset. Returns the set there and each table's patch, unless the log has too much
+/// Reads the log from after `gtids` until it `is_done`. Returns the set there and each table's patch, unless the log has too much
 /// for the tables, or more than rows.
 pub(super) async fn read_patches(
-    mut log: LogReader,
+    log: &mut LogReader,
     mut gtids: GtidSet,
-    (end_file, end_offset): (&str, u64),
+    is_done: impl Fn(&LogReader, &GtidSet) -> bool,
     tables: &[&OriginTable],
 ) -> Result<Option<(GtidSet, Vec<TablePatch>)>> {
-    let end_file = fingerprint(end_file);
     let mut patches = vec![TablePatch::default(); tables.len()];
     let mut mapped = BTreeMap::new();
     let mut bytes = 0;
-    while log.trail.place.file != end_file || log.trail.place.offset < end_offset {
-        let Some(event) = log.next().await? else { return Ok(None) };
+    while !(log.trail.is_between() && is_done(log, &gtids)) {
+        let Some(event) = log.next().await? else { return Ok(is_done(log, &gtids).then_some((gtids, patches))) };
         let is_usable = match event {
             BinlogEvent::Begin { gtid, .. } => {
                 mapped.clear();
@@ -84,10 +94,10 @@ pub(super) async fn read_patches(
                 while is_whole && !rows.0.is_empty() && bytes <= MAX_PATCH_BYTES {
                     let change = binlog::next_change(&mut rows, types, tables[*at], has_old, has_new)?;
                     if let Some(old) = change.old {
-                        patches[*at].0.insert(key_of(tables[*at], &old)?, None);
+                        patches[*at].0.insert(key_of(tables[*at], &old)?, LastChange { row: old, is_delete: true });
                     }
                     if let Some(new) = change.new {
-                        patches[*at].0.insert(key_of(tables[*at], &new)?, Some(new));
+                        patches[*at].0.insert(key_of(tables[*at], &new)?, LastChange { row: new, is_delete: false });
                     }
                     bytes += (types.len() + 2) * size_of::<SentValue>();
                 }
@@ -96,10 +106,10 @@ pub(super) async fn read_patches(
             BinlogEvent::Statement { schema, text, kind: StatementKind::Ddl } => {
                 !tables.iter().any(|table| may_concern(&text, &schema, table))
             }
-            BinlogEvent::Statement { kind: StatementKind::Rollback | StatementKind::Other, .. }
-            | BinlogEvent::Unfollowable(_) => false,
+            BinlogEvent::Statement { kind: StatementKind::Other, .. } | BinlogEvent::Unfollowable(_) => false,
             BinlogEvent::UnreadableRows { table } => !mapped.contains_key(&table),
-            BinlogEvent::Prepared => mapped.is_empty(),
+            BinlogEvent::Statement { kind: StatementKind::Rollback | StatementKind::RollbackToSavepoint, .. }
+            | BinlogEvent::Prepared => mapped.is_empty(),
             _ => true,
         };
         if !is_usable {

@@ -8,8 +8,9 @@ use silt_core::catalog::OriginTable;
 pub(super) enum StatementKind {
     Begin,
     Commit,
-    /// It undoes rows that the log has given.
+    /// These two undo rows that the log has given.
     Rollback,
+    RollbackToSavepoint,
     Harmless,
     /// It may have changed the tables that it names.
     Ddl,
@@ -20,13 +21,18 @@ pub(super) enum StatementKind {
 impl StatementKind {
     pub fn of(text: &str) -> Self {
         let mut words = Keywords { rest: text, has_met_condition: false };
-        let first = Vec::from_iter(words.by_ref().take(2));
+        let mut first = Vec::from_iter(words.by_ref().take(2));
+        if first == ["set", "statement"] {
+            first = words.by_ref().skip_while(|word| *word != "for").skip(1).take(2).collect();
+        }
         let kind = match first[..] {
             ["begin"] | ["xa", "start"] => Self::Begin,
             ["commit"] => Self::Commit,
             ["rollback"] => Self::Rollback,
+            ["rollback", "to"] => Self::RollbackToSavepoint,
             ["drop", "index"] if mentions(text, "primary") => Self::Ddl,
             ["create" | "drop", "index"]
+            | ["create", "unique"]
             | ["set", "password" | "default"]
             | ["analyze" | "optimize", "table" | "tables"]
             | ["savepoint" | "xa" | "grant" | "revoke" | "flush", ..] => Self::Harmless,
@@ -103,7 +109,10 @@ fn mentions(text: &str, name: &str) -> bool {
             && matches!(version.len(), 0 | 5 | 6)
             && version.bytes().all(|byte| byte.is_ascii_digit())
     };
-    !name.chars().all(is_plain) || text.split(|letter| !is_plain(letter)).any(is_name)
+    match name.chars().all(is_plain) {
+        true => text.split(|letter| !is_plain(letter)).any(is_name),
+        false => !name.is_ascii() || name.contains(['`', '"', ']']) || text.contains(&name.to_ascii_lowercase()),
+    }
 }
 
 pub(super) fn may_concern(text: &str, current_schema: &[u8], table: &OriginTable) -> bool {
@@ -127,15 +136,18 @@ mod tests {
             ("/*!40000 alter table t disable keys */", Ddl),
             ("drop index `primary` on t", Ddl),
             ("/*alter*/ drop index by_n on t", Harmless),
+            ("set statement a = 'for', b = 1 for drop table t", Ddl),
+            ("set statement a = 1 for delete from t", Other),
             ("analyze table t", Harmless),
             ("analyze update t set n = 1", Other),
             ("create temporary table u select f()", Other),
             ("create table u (`select` int comment 'don\\'t select')", Ddl),
             ("create view v as select 1", Ddl),
-            ("rollback to `a`", Other),
+            ("rollback to `a`", RollbackToSavepoint),
         ] {
             assert_eq!(StatementKind::of(text), kind, "{text}");
         }
         assert!(mentions("truncate /*!50000t*/", "t") && !mentions("truncate at", "t"));
+        assert!(mentions("truncate `a-b`", "A-b") && !mentions("truncate `a-c`", "a-b"));
     }
 }

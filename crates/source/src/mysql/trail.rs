@@ -29,6 +29,12 @@ pub(super) struct SeenTransaction {
     pub digest: u64,
 }
 
+impl SeenTransaction {
+    pub fn seconds(&self) -> u64 {
+        self.digest >> 32
+    }
+}
+
 #[derive(Default, PartialEq)]
 enum TransactionStage {
     #[default]

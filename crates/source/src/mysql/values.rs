@@ -27,6 +27,10 @@ pub(super) mod kind {
     /// These two come as bytes, and are padded likewise.
     pub const UUID: u32 = 9;
     pub const INET: u32 = 10;
+    /// A query shows two of its digits, and the log all four.
+    pub const SHORT_YEAR: u32 = 11;
+    /// A query shows a question mark for any other byte.
+    pub const ASCII: u32 = 12;
 }
 
 /// The text that Silt reads.
@@ -37,6 +41,8 @@ pub(super) fn spelled(table: &OriginTable, column: usize, text: Bytes) -> Result
         kind::DATE if text.starts_with(b"0000-00-00") && text.iter().all(|byte| b"0-:. ".contains(byte)) => {
             "-infinity".into()
         }
+        kind::SHORT_YEAR => (code()? % 100).to_string().into(),
+        kind::ASCII if !text.is_ascii() => text.iter().map(|&byte| if byte.is_ascii() { byte } else { b'?' }).collect(),
         kind::INET => address(&text)?.into(),
         kind @ (kind::BYTES | kind::UUID) => {
             let mut digits = Vec::from(if kind == kind::BYTES { "\\x" } else { "" });
@@ -46,9 +52,8 @@ pub(super) fn spelled(table: &OriginTable, column: usize, text: Bytes) -> Result
         kind::ENUM => [""].into_iter().chain(labels()).nth(code()? as usize).ok_or_else(malformed)?.to_owned().into(),
         kind::SET => {
             let bits = code()?;
-            Vec::from_iter(labels().zip(0..64).filter(|(_, bit)| bits >> bit & 1 == 1).map(|(label, _)| label))
-                .join(",")
-                .into()
+            let members = labels().zip(0..64).filter(|(_, bit)| bits >> bit & 1 == 1).map(|(label, _)| label);
+            Vec::from_iter(members.skip_while(|label| label.is_empty())).join(",").into()
         }
         _ => text,
     })

@@ -7,6 +7,8 @@
 //! | the server's life               | until a restart or a reset, a log only grows  | any purge                  |
 //! | a place in a file of the log    | after either, no older file is written again  | a restart, and older files |
 //! | the last transaction's digest   | a replica logs the same rows, with their time | a failover                 |
+//!
+//! In any new life, the server's rows are then [compared](super::compare) too.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +18,7 @@ use silt_core::catalog::SourceServer;
 use super::binlog::{self, BinlogEvent, LogStart};
 use super::connection::{MysqlConnection, is_gap};
 use super::gtids::{Gtid, GtidSet};
-use super::server::{ServerState, fingerprint};
+use super::server::{ServerState, fingerprint, log_end};
 use super::trail::{LogPlace, LogTrail, SeenTransaction};
 use crate::run::SourceRun;
 use crate::socket::number;
@@ -120,21 +122,38 @@ impl LogProbe<'_> {
         known: &BinlogWitness,
     ) -> Result<ServerHistory> {
         const UNSHOWN: &str = "the server's log is not the one that was followed, or no longer reaches back to it";
+        let is_same_server = self.server.installation == known.server.installation;
+        // MySQL's GTIDs name the server that they came from. Any two of MariaDB may have the same.
+        let is_replica = !is_same_server
+            && match origin.is_mariadb {
+                true => self.server.has_replicated && known.last.is_some(),
+                false => !position.lasts().is_empty(),
+            };
         let mut end_of_last = None;
+        let mut last_here = known.last.clone();
         if let Some(last) = &known.last
             && let Some((found, end)) = self.find(position, &last.gtid).await?
         {
-            if found != *last {
+            // A replica may log more of its rows' columns, or leave out those that were rolled back.
+            let is_alike = found.gtid == last.gtid && (!origin.is_mariadb || found.seconds() == last.seconds());
+            if found != *last && !(is_replica && is_alike) {
                 return Ok(ServerHistory::Doubted("the server has another transaction in place of the source's last"));
             }
             end_of_last = Some(end);
+            last_here = Some(found);
         }
-        let is_same_server = self.server.installation == known.server.installation;
         let mut place = known.place;
         if self.server.life != known.server.life {
             if !is_same_server {
                 // Two servers may well make files of one name in one second.
-                let Some(end) = end_of_last else { return Ok(ServerHistory::Doubted(UNSHOWN)) };
+                let Some(end) = end_of_last else {
+                    // A replica may have purged all that the source has. The comparison of its rows is then the only proof.
+                    if !is_replica || !self.can_follow(position).await? {
+                        return Ok(ServerHistory::Doubted(UNSHOWN));
+                    }
+                    let place = self.witness(log_end(origin).await?, position).await?.place;
+                    return Ok(ServerHistory::Proved(self.witness_at(place, last_here)));
+                };
                 place = end;
             } else if self.server.has_replicated && !known.server.logs_replicated {
                 return Ok(ServerHistory::Doubted("the server may have been a replica without log_slave_updates"));
@@ -149,7 +168,7 @@ impl LogProbe<'_> {
                 ));
             }
         }
-        Ok(ServerHistory::Proved(self.witness_at(place, known.last.clone())))
+        Ok(ServerHistory::Proved(self.witness_at(place, last_here)))
     }
 
     pub async fn can_follow(&self, position: &GtidSet) -> Result<bool> {
@@ -194,22 +213,29 @@ impl LogProbe<'_> {
     pub async fn read(&self, start: LogStart<'_>) -> Result<LogReader> {
         let mut origin = self.server.connect(&self.run.address()?).await?;
         binlog::request(self.run, &mut origin, start).await?;
-        Ok(LogReader { origin, trail: LogTrail::default() })
+        Ok(LogReader { origin, trail: LogTrail::default(), has_ended: false })
     }
 }
 
 pub(super) struct LogReader {
     origin: MysqlConnection,
     pub trail: LogTrail,
+    /// Whether it has been sent all that the log has.
+    pub has_ended: bool,
 }
 
 impl LogReader {
+    pub fn has_reached(&self, (file, offset): &(String, u64)) -> bool {
+        self.trail.place.offset >= *offset && self.trail.place.file == fingerprint(file)
+    }
+
     /// There is none at the log's end, or if it lacks what was asked for.
     pub async fn next(&mut self) -> Result<Option<BinlogEvent>> {
         let packet = match self.origin.next_row().await {
-            Err(error) if is_gap(&error) => None,
+            Err(error) if is_gap(&error) => return Ok(None),
             packet => packet?,
         };
+        self.has_ended = packet.is_none();
         let Some(packet) = packet else { return Ok(None) };
         let (event, header) = BinlogEvent::read(packet, self.origin.was_cut_short)?;
         self.trail.pass(&event, header)?;

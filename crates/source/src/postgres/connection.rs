@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use crate::address::OriginAddress;
 use crate::socket::{CONNECT_TIMEOUT, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
-use crate::tls::TlsMode;
+use crate::tls::{TlsMode, UNVERIFIED};
 
 pub(crate) const APPLICATION_NAME: &str = "silt";
 
@@ -147,10 +147,13 @@ impl OriginConnection {
         let mut connection = Self { socket, session: OriginSession::default(), prepared: Vec::new() };
         let parameters = [("user", &**user), ("database", &**database), ("replication", replication)];
         connection.send(|out| frontend::startup_message(parameters.into_iter().chain(SESSION), out)).await?;
-        connection.log_in(user, password.as_bytes()).await.map(|()| connection)
+        connection
+            .log_in(user, password.as_bytes(), has_tls && address.tls.verifies_server())
+            .await
+            .map(|()| connection)
     }
 
-    async fn log_in(&mut self, user: &str, password: &[u8]) -> Result<()> {
+    async fn log_in(&mut self, user: &str, password: &[u8], is_verified: bool) -> Result<()> {
         let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
         loop {
             let (tag, mut body) = self.receive().await?;
@@ -162,9 +165,8 @@ impl OriginConnection {
             }
             match body.u32()? {
                 0 => {}
-                3 if self.socket.is_encrypted() => {
-                    self.send(|out| frontend::password_message(password, out)).await?;
-                }
+                3 if is_verified => self.send(|out| frontend::password_message(password, out)).await?,
+                3 => return Err(broken(UNVERIFIED)),
                 5 => {
                     let hash = md5_hash(user.as_bytes(), password, body.u32()?.to_be_bytes());
                     self.send(|out| frontend::password_message(hash.as_bytes(), out)).await?;

@@ -2,7 +2,7 @@
 //!
 //! It reads only the catalog's own rows, so inside a transaction it describes the tables as that transaction's snapshot has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use silt_core::catalog::{OriginColumn, OriginKeyVersion, OriginPartition, OriginTable};
@@ -21,6 +21,8 @@ pub(crate) struct FoundTable {
     pub table: OriginTable,
     /// Why it cannot be mirrored, each with its remedy.
     pub obstacles: Vec<String>,
+    /// Those of them that only a copy minds, since the stream needs no right to a partition.
+    pub obstacles_to_copy: BTreeSet<String>,
     /// Those that hold its rows: itself, or its lowest partitions.
     pub leaves: Vec<FoundLeaf>,
     /// The partitions that cannot have brought rows with them, nor lost any unseen after the transaction that made them.
@@ -39,6 +41,7 @@ pub(crate) struct FoundLeaf {
     pub quoted_name: String,
     pub oid: u32,
     pub file: u32,
+    pub is_readable: bool,
 }
 
 pub(crate) fn quoted_name(table: &OriginTable) -> String {
@@ -64,10 +67,10 @@ pub(crate) async fn describe(
         [0, 1].map(|part| Vec::from_iter(names.iter().map(|it| escape_literal(&it[part]))).join(","));
     let tree = format!(
         "WITH RECURSIVE tree AS (
-            SELECT w.place - 1 AS place, c.oid, c.relkind, NULL::text AS attached_by
+            SELECT w.place - 1 AS place, c.oid, c.relkind, c.relfilenode, NULL::text AS attached_by
             FROM unnest(ARRAY[{schemas}]::name[], ARRAY[{tables}]::name[]) WITH ORDINALITY w (nspname, relname, place)
                 JOIN pg_namespace n USING (nspname) JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = w.relname
-            UNION ALL SELECT place, c.oid, c.relkind, i.xmin::text
+            UNION ALL SELECT place, c.oid, c.relkind, c.relfilenode, i.xmin::text
             FROM tree JOIN pg_inherits i ON i.inhparent = tree.oid AND tree.relkind = 'p' AND NOT i.inhdetachpending
                 JOIN pg_class c ON c.oid = i.inhrelid)"
     );
@@ -100,7 +103,9 @@ async fn add_relations(
                 THEN 'has tables that inherit from it: leave it out'
             WHEN k.indrelid IS NULL THEN 'has no usable key: give it a primary key that is not deferrable and REPLICA IDENTITY DEFAULT, or REPLICA IDENTITY USING INDEX'
             END,
-            CASE WHEN NOT (pg_has_role(c.relowner, 'USAGE') AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT'))
+            CASE WHEN attached_by IS NOT NULL AND NOT (has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT'))
+                THEN format('cannot be copied: GRANT SELECT on it TO %I, with USAGE on its schema', current_user)
+            WHEN attached_by IS NULL AND NOT (pg_has_role(c.relowner, 'USAGE') AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT'))
                 THEN format('can be published only by its owner: GRANT %s TO %I, with USAGE on its schema', c.relowner::regrole, current_user)
             WHEN row_security_active(c.oid) THEN 'hides rows from this user: give the user BYPASSRLS' END,
             (SELECT array_agg(attname ORDER BY attname) FROM pg_attribute
@@ -145,7 +150,15 @@ async fn add_relations(
         };
         let obstacles = [&of_kind, &of_rights, of_key].into_iter().filter(|obstacle| !obstacle.is_empty());
         found.obstacles.extend(obstacles.map(|obstacle| format!("table {quoted_name} {obstacle}")));
-        found.leaves.extend((file != 0).then_some(FoundLeaf { quoted_name, oid, file }));
+        if !attached_by.is_empty() && !of_rights.is_empty() {
+            found.obstacles_to_copy.insert(format!("table {quoted_name} {of_rights}"));
+        }
+        found.leaves.extend((file != 0).then_some(FoundLeaf {
+            quoted_name,
+            oid,
+            file,
+            is_readable: of_rights.is_empty(),
+        }));
         found.blank_partitions.extend((is_blank == "t").then_some(oid));
         if attached_by.is_empty() {
             found.table.oid = oid;
@@ -163,12 +176,14 @@ async fn add_relations(
 async fn add_columns(origin: &mut OriginConnection, tree: &str, found: &mut [FoundTable]) -> Result<()> {
     // VACUUM FULL updates the row of a column that was added with a default. ALTER … TYPE makes the default anew as well.
     // Each label is listed with its text, and again with its writer, which shows that it was renamed and given its name back.
+    // A partition that was made with a column has no rows that are older.
     // `v` is the type that is inside all of a column's domains, arrays and ranges.
     let sql = format!(
         "{tree}, backfills AS (
             SELECT place, attname, min(text) AS text, count(DISTINCT text) > 1 AS is_unsure
-            FROM tree JOIN pg_attribute ON attrelid = tree.oid AND attnum > 0 AND tree.relkind = 'r',
+            FROM tree JOIN pg_attribute a ON attrelid = tree.oid AND attnum > 0 AND tree.relkind = 'r',
                 coalesce('=' || array_to_string(attmissingval, ''), '') AS text
+            WHERE atthasmissing OR attached_by IS DISTINCT FROM a.xmin::text OR tree.relfilenode <> tree.oid
             GROUP BY place, attname)
         SELECT tree.place, a.attnum, a.attname, a.atttypid, a.atttypmod,
             coalesce((SELECT 'd' || oid FROM pg_attrdef WHERE adrelid = c.oid AND adnum = a.attnum), a.xmin::text), c.relnatts,

@@ -59,6 +59,15 @@ impl Reshaping {
         }
     }
 
+    /// A source's new copy may have its columns in any order. Its views take a wider `NUMERIC`, since the server has already done so.
+    pub fn of_mirror(before: &Table, after: &Table) -> Self {
+        let mut reshaping = Self { moves_columns: true, ..Self::of_table(before, after) };
+        let is_numeric =
+            |name: &str| before.schema.column_named(name).is_some_and(|it| matches!(it.ty, ColumnType::Numeric { .. }));
+        reshaping.retyped.retain(|name| !is_numeric(name));
+        reshaping
+    }
+
     /// That from a table of today to the one that its name means in the past, which may be another table with any columns.
     pub fn of_past(today: &Table, then: &Table) -> Self {
         let matched = today.columns_in(then);

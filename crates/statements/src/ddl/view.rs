@@ -280,7 +280,10 @@ pub(super) async fn alter_under_views(
     before: &Table,
     bindings: &Bindings,
 ) -> Result<bool> {
-    let reshaping = |altered: &Catalog| Reshaping::of_table(before, &altered.tables[&before.id]);
+    let reshaping = |altered: &Catalog| match altered.sources.feeding(before.id) {
+        Some(_) => Reshaping::of_mirror(before, &altered.tables[&before.id]),
+        None => Reshaping::of_table(before, &altered.tables[&before.id]),
+    };
     reshape_under_views(workspace, alter, &before.name, reshaping, bindings).await
 }
 
