@@ -174,9 +174,9 @@ impl KafkaCluster {
         }
     }
 
-    pub async fn has_changed(&mut self, topics: &[String]) -> Result<bool> {
+    pub async fn ask_layout(&mut self, topics: &[String]) -> Result<ClusterLayout> {
         let first = self.first.as_mut().ok_or_else(|| Error::internal("a fork has taken the first connection"))?;
-        Ok(ClusterLayout::ask(first, topics).await? != self.layout)
+        ClusterLayout::ask(first, topics).await
     }
 
     pub async fn borrow(&mut self, broker: i32) -> Result<BrokerConnection> {

@@ -53,8 +53,12 @@ impl BrokerConnection {
                 let is_genuine = self.authenticate(proof).await? == expected;
                 if is_genuine { Ok(()) } else { Err(broken("the server does not know the password")) }
             }
-            None if self.socket.is_encrypted() => self.authenticate(format!("\0{user}\0{password}")).await.map(drop),
-            None => Err(broken("a plain password is sent only over TLS")),
+            None if self.socket.is_encrypted() && address.tls.verifies_server() => {
+                self.authenticate(format!("\0{user}\0{password}")).await.map(drop)
+            }
+            None => Err(broken(
+                "a plain password is sent only to a verified server: give the URL sslmode=verify-full and sslrootcert",
+            )),
         }
     }
 

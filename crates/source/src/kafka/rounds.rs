@@ -87,7 +87,7 @@ async fn keep_surveying(
 ) -> Result<FollowerEnding> {
     loop {
         sleep(SURVEY_INTERVAL).await;
-        if cluster.has_changed(&topics).await? {
+        if cluster.ask_layout(&topics).await? != cluster.layout {
             return Ok(FollowerEnding::Outdated);
         }
         let mut begun = Vec::new();

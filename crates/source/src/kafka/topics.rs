@@ -2,13 +2,16 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use silt_core::catalog::{DatabaseSource, OriginTable, OriginTopic, Table};
 use silt_core::error::SqlState;
 use silt_core::{ColumnDefault, ColumnType, Error, RelationName, Result};
 use silt_log::Ddl;
 use silt_log::ddl::{SourceAlteration, SourceDdl};
 use silt_txn::workspace::Workspace;
+use tokio::time::{Instant, sleep};
 
 use super::batches::KafkaRecord;
 use super::cluster::{EARLIEST, KafkaCluster};
@@ -18,6 +21,11 @@ use super::shapes::{self, DeclaredColumn};
 use crate::address::OriginAddress;
 use crate::columns::create_mirror;
 use crate::run::cannot_follow;
+
+/// A topic that has just been made takes a moment to reach every broker, and longer to get its leaders.
+const TOPIC_PATIENCE: Duration = Duration::from_secs(2);
+const LEADER_PATIENCE: Duration = Duration::from_secs(15);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Debezium calls a topic `prefix.schema.table`.
 pub fn table_of_topic(topic: &str) -> &str {
@@ -37,6 +45,54 @@ pub(crate) async fn identify(address: &OriginAddress) -> Result<String> {
     Ok(KafkaCluster::open(address, &[]).await?.layout.identity)
 }
 
+struct TopicBeginning {
+    first_change: Option<KafkaRecord>,
+    has_lost_records: bool,
+}
+
+/// It tries again for a while after Kafka's passing errors, but not if it cannot get in.
+async fn beginnings(address: &OriginAddress, topics: &[String]) -> Result<Vec<Result<TopicBeginning>>> {
+    let began = Instant::now();
+    loop {
+        let mut cluster = KafkaCluster::open(address, &[]).await?;
+        let outcome = read_beginnings(&mut cluster, topics).await;
+        let patience = match &outcome {
+            Err(error) if error.is_retry() => LEADER_PATIENCE,
+            Ok(_) if topics.iter().any(|topic| cluster.layout.topic(topic).is_err()) => TOPIC_PATIENCE,
+            _ => Duration::ZERO,
+        };
+        if began.elapsed() >= patience {
+            return outcome;
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn read_beginnings(cluster: &mut KafkaCluster, topics: &[String]) -> Result<Vec<Result<TopicBeginning>>> {
+    cluster.layout = cluster.ask_layout(topics).await?;
+    let mut beginnings = Vec::new();
+    for topic in topics {
+        match read_beginning(cluster, topic).await {
+            Err(error) if error.is_retry() => return Err(error),
+            beginning => beginnings.push(beginning),
+        }
+    }
+    Ok(beginnings)
+}
+
+async fn read_beginning(cluster: &mut KafkaCluster, topic: &str) -> Result<TopicBeginning> {
+    if cluster.layout.topic(topic).is_err() {
+        return Err(cannot_follow("it does not exist. Debezium makes a table's topic when that has a row"));
+    }
+    // The record would otherwise keep the whole of its reply in memory.
+    let copy = |bytes: Option<Bytes>| bytes.as_deref().map(Bytes::copy_from_slice);
+    let first = first_change(cluster, topic).await?;
+    Ok(TopicBeginning {
+        first_change: first.map(|it| KafkaRecord { key: copy(it.key), value: copy(it.value), ..it }),
+        has_lost_records: cluster.offsets_at(topic, EARLIEST).await?.values().any(|&earliest| earliest > 0),
+    })
+}
+
 /// Fails with one list of all that is wrong, or returns a notice.
 pub(crate) async fn add_topics(
     workspace: &mut Workspace,
@@ -44,19 +100,16 @@ pub(crate) async fn add_topics(
     address: &OriginAddress,
     topics: Vec<String>,
 ) -> Result<Option<String>> {
-    let mut cluster = KafkaCluster::open(address, &topics).await?;
     let (mut obstacles, mut notices) = (Vec::new(), Vec::new());
     let mut known = Vec::from_iter(source.tables.iter().map(|table| &table.origin.topic.name));
     known.extend(source.awaited_topics.iter().filter(|awaited| !topics.contains(awaited)));
-    for topic in &topics {
-        let outcome = match known.iter().find(|other| table_of_topic(other) == table_of_topic(topic)) {
-            Some(other) => {
+    for (topic, beginning) in topics.iter().zip(beginnings(address, &topics).await?) {
+        let outcome = match (known.iter().find(|other| table_of_topic(other) == table_of_topic(topic)), beginning) {
+            (Some(other), _) => {
                 Err(cannot_follow(format!("its table would be that of '{other}': give each its own source")))
             }
-            None if cluster.layout.topic(topic).is_err() => {
-                Err(cannot_follow("it does not exist. Debezium makes a table's topic when that has a row"))
-            }
-            None => add_topic(workspace, source, &mut cluster, topic).await,
+            (None, Err(error)) => Err(error),
+            (None, Ok(beginning)) => add_topic(workspace, source, topic, beginning).await,
         };
         known.push(topic);
         match outcome {
@@ -78,8 +131,8 @@ pub(crate) async fn add_topics(
 async fn add_topic(
     workspace: &mut Workspace,
     source: &DatabaseSource,
-    cluster: &mut KafkaCluster,
     topic: &str,
+    TopicBeginning { first_change, has_lost_records }: TopicBeginning,
 ) -> Result<Option<&'static str>> {
     let alter = |alteration| Ddl::Source(SourceDdl::Alter(source.name.clone(), alteration));
     let mut table = bare_table(topic);
@@ -87,7 +140,7 @@ async fn add_topic(
     table.topic.was_awaited = source.awaited_topics.iter().any(|awaited| awaited == topic);
     let name = RelationName::new(&table.schema, &table.name);
     let catalog = workspace.fresh_catalog().await?;
-    match (catalog.table_named(&name), first_change(cluster, topic).await?) {
+    match (catalog.table_named(&name), first_change) {
         (Some(mirror), record) => {
             if source.options.shard_column.is_none() {
                 catalog.check_not_fed(mirror.id, None)?;
@@ -117,7 +170,6 @@ async fn add_topic(
         }
     }
     workspace.push_ddl(alter(SourceAlteration::AddTables(vec![(Arc::new(table), name)]))).await?;
-    let has_lost_records = cluster.offsets_at(topic, EARLIEST).await?.values().any(|&earliest| earliest > 0);
     Ok(has_lost_records
         .then_some("no longer has its first records, so its table may lack rows until Debezium makes a new snapshot"))
 }
