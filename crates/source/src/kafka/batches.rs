@@ -28,7 +28,8 @@ mod flag {
     pub const CONTROL: u16 = 32;
 }
 
-#[derive(Clone, Copy, PartialEq)]
+/// They are sent in this order.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum KeyChangeHalf {
     Delete,
     Create,

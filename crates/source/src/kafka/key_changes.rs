@@ -7,13 +7,15 @@
 //!
 //! The new row needs the old one's large values as they were just then. So a partition that comes to one half waits there until the other
 //! half is next in its own, and the two are then written as one change. Debezium sends all its records in one order, so the earliest
-//! pair can always meet. A half that has lost the other, as by compaction, is at last written alone.
+//! pair can meet, if need be by a [rewind](super::rewinds). A half that has lost the other, as by compaction, is at last written alone.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use silt_core::UnixMillis;
+use tokio::time::Instant;
 
 use super::batches::KeyChangeHalf;
 use super::partition::PartitionReader;
@@ -32,6 +34,13 @@ pub(super) struct WaitingHalf {
     /// Both halves have the same LSN.
     pub stamp: RecordStamp,
     pub sent_at: UnixMillis,
+    pub since: Instant,
+}
+
+impl WaitingHalf {
+    fn order(&self) -> impl Ord + use<> {
+        (sort_key(&self.stamp.version), self.sent_at, self.stamp.lsn)
+    }
 }
 
 /// By the indexes of the readers that wait. Those of one topic are a range.
@@ -54,8 +63,14 @@ impl WaitingHalves {
         })
     }
 
+    /// The reader with the earliest half, if that has waited for so long.
+    pub fn earliest_if_older(&self, topic: Range<usize>, age: Duration) -> Option<usize> {
+        let (&index, half) = self.0.range(topic).min_by_key(|(_, half)| half.order())?;
+        (half.since.elapsed() >= age).then_some(index)
+    }
+
     /// A reader that need wait no longer, because every partition of its topic is waiting too, or has got past its half.
-    pub fn take_forsaken(&mut self, topic: Range<usize>, readers: &[PartitionReader]) -> Option<usize> {
+    pub fn forsaken(&self, topic: Range<usize>, readers: &[PartitionReader]) -> Option<usize> {
         let is_forsaken = |(_, half): &(&usize, &WaitingHalf)| {
             let version = &half.stamp.version;
             let is_sure_to_come = version.log != 0 && !readers[topic.clone()].iter().any(|it| it.may_lack_records);
@@ -74,9 +89,6 @@ impl WaitingHalves {
                 }
             })
         };
-        let order = |(_, half): &(_, &WaitingHalf)| (sort_key(&half.stamp.version), half.sent_at, half.stamp.lsn);
-        let forsaken = *self.0.range(topic.clone()).filter(is_forsaken).min_by_key(order)?.0;
-        self.0.remove(&forsaken);
-        Some(forsaken)
+        self.0.range(topic.clone()).filter(is_forsaken).min_by_key(|(_, half)| half.order()).map(|(&index, _)| index)
     }
 }

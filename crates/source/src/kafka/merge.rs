@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tokio::time::Instant;
 
 use super::partition::PartitionReader;
-use super::stamp::{RecordKind, RecordStamp, sort_key};
+use super::stamp::{RecordKind, RecordStamp, is_postgres, sort_key};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct FirstRecord {
@@ -22,6 +22,8 @@ struct FirstRecord {
 #[derive(Default)]
 pub(super) struct TopicMerge {
     firsts: BTreeSet<FirstRecord>,
+    /// For those that are changes in PostgreSQL: the log, when Debezium made the record, and the reader.
+    sendings: BTreeSet<(u32, u64, usize)>,
     /// Of the readers that have nothing, if there are any, the earliest [`PartitionReader::drained_since`].
     horizon: Option<Option<Instant>>,
 }
@@ -32,6 +34,9 @@ impl TopicMerge {
         match reader.first() {
             _ if reader.is_at_limit() => {}
             Some((record, RecordStamp { kind, version, .. })) => {
+                if is_postgres(version) && !version.is_snapshot {
+                    self.sendings.insert((version.log, version.sent_at_micros, index));
+                }
                 let has_envelope = !matches!(kind, RecordKind::Tombstone | RecordKind::Unreadable);
                 self.firsts.insert(FirstRecord {
                     group: if has_envelope { u64::from(version.log) + 1 } else { 0 },
@@ -47,6 +52,15 @@ impl TopicMerge {
     /// The reader has moved out of its turn.
     pub fn withdraw(&mut self, index: usize) {
         self.firsts.retain(|first| first.reader != index);
+        self.sendings.retain(|&(.., reader)| reader != index);
+    }
+
+    /// Whether a change that is still to come was sent before that of the reader whose turn it is.
+    pub fn has_any_sent_before(&self, reader: &PartitionReader) -> bool {
+        reader.stamp.is_some_and(|RecordStamp { version, .. }| {
+            let mut earlier = self.sendings.range((version.log, 0, 0)..(version.log, version.sent_at_micros, 0));
+            !version.is_snapshot && earlier.next().is_some()
+        })
     }
 
     /// Takes out the reader whose turn it is. Between records that have no common order, Kafka's times decide.
@@ -54,11 +68,12 @@ impl TopicMerge {
         let first_from = |group| self.firsts.range(FirstRecord { group, ..FirstRecord::default() }..).next();
         let earliest = std::iter::successors(first_from(0), |last| first_from(last.group + 1));
         let next = *earliest.filter(|it| !is_held_up(it.reader)).min_by_key(|it| (it.unix_millis, it.group == 0))?;
-        let (record, _) = readers[next.reader].first()?;
+        let (record, RecordStamp { version, .. }) = readers[next.reader].first()?;
         if self.horizon.is_some_and(|horizon| horizon < Some(record.arrival.at)) {
             return None;
         }
         self.firsts.remove(&next);
+        self.sendings.remove(&(version.log, version.sent_at_micros, next.reader));
         Some(next.reader)
     }
 }

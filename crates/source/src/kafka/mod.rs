@@ -22,6 +22,7 @@ mod position;
 mod prepare;
 mod repeats;
 mod retyping;
+mod rewinds;
 mod rounds;
 mod samples;
 mod sasl;

@@ -9,6 +9,7 @@
 //! Only committed records get as far as `batches`. A fetch stops before the first open transaction, and names the aborted ones.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
@@ -20,7 +21,7 @@ use tokio::time::Instant;
 use super::batches::{KafkaBatch, KafkaRecord, RecordArrival};
 use super::cluster::Compaction;
 use super::connection::check;
-use super::position::PartitionPosition;
+use super::position::{PartitionPosition, PutOffChanges};
 use super::stamp::{RecordKind, RecordStamp};
 use crate::run::cannot_follow;
 
@@ -219,6 +220,8 @@ impl PartitionReader {
             }
             if self.follows_hole(&batch) {
                 self.check_no_delete_forgotten(asked)?;
+                self.fetched.holes_until = reply.last_stable_offset;
+                self.taken.holes_until = reply.last_stable_offset;
                 if !self.is_copying {
                     self.fetched.thinned_until = reply.last_stable_offset;
                     self.taken.thinned_until = reply.last_stable_offset;
@@ -283,6 +286,23 @@ impl PartitionReader {
         self.taken.whole_at = record.arrival.whole_at;
         self.tried = self.taken.next_offset;
         self.current_at = self.current_at.max(u64::try_from(record.unix_millis).ok().map(UnixMillis));
+    }
+
+    pub fn put_off(&mut self, log: u32, offsets: Range<i64>) {
+        self.taken.put_off = PutOffChanges { log, from: offsets.start, until: offsets.end };
+        self.fetched.put_off = self.taken.put_off;
+    }
+
+    /// Whether another record does this one's work.
+    ///
+    /// A retry or a new partition can part a tombstone from its delete. It has no position, so nothing would tell whether it is late.
+    /// Where the other records have one, it therefore counts only if its delete may be missing.
+    pub fn passes_over(&self, offset: i64, stamp: &RecordStamp, has_positions: bool) -> bool {
+        if stamp.kind == RecordKind::Tombstone {
+            return has_positions && offset >= self.taken.holes_until && !self.is_skipped(offset - 1, offset - 1);
+        }
+        let PutOffChanges { log, from, until } = self.taken.put_off;
+        (from..until).contains(&offset) && stamp.version.log == log && !stamp.version.is_snapshot
     }
 
     /// The next record, if it has been given its stamp.

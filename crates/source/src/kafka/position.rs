@@ -4,7 +4,19 @@ use std::collections::BTreeMap;
 
 use silt_core::{TableId, UnixMillis};
 
-const PARTS: [&str; 7] = ["", " epoch", " witness offset", " witness", " deleted key", " whole at", " thinned"];
+const PARTS: [&str; 11] = [
+    "",
+    " epoch",
+    " witness offset",
+    " witness",
+    " deleted key",
+    " whole at",
+    " thinned",
+    " holes",
+    " put off log",
+    " put off from",
+    " put off until",
+];
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct PartitionPosition {
@@ -19,11 +31,31 @@ pub(super) struct PartitionPosition {
     pub whole_at: UnixMillis,
     /// A record before this offset may have taken the place of one that compaction removed unread.
     pub thinned_until: i64,
+    /// The same, but a copy counts too, and so do the records that Kafka had deleted before that began.
+    pub holes_until: i64,
+    /// The last changes that were left for [Connect to send again](super::rewinds).
+    pub put_off: PutOffChanges,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct PutOffChanges {
+    pub log: u32,
+    pub from: i64,
+    pub until: i64,
 }
 
 impl PartitionPosition {
     pub fn at(next_offset: i64) -> Self {
-        Self { next_offset, leader_epoch: -1, witness: None, deleted_key: 0, whole_at: UnixMillis(0), thinned_until: 0 }
+        Self {
+            next_offset,
+            leader_epoch: -1,
+            witness: None,
+            deleted_key: 0,
+            whole_at: UnixMillis(0),
+            thinned_until: 0,
+            holes_until: 0,
+            put_off: PutOffChanges::default(),
+        }
     }
 
     /// They belong to the table, so a new copy has its own.
@@ -32,8 +64,19 @@ impl PartitionPosition {
     }
 
     pub fn take_from(stored: &mut BTreeMap<String, u64>, names: &[String; PARTS.len()]) -> Option<Self> {
-        let [offset, epoch, witness_offset, witness, deleted_key, whole_at, thinned_until] =
-            names.each_ref().map(|name| stored.remove(name).unwrap_or(0));
+        let [
+            offset,
+            epoch,
+            witness_offset,
+            witness,
+            deleted_key,
+            whole_at,
+            thinned_until,
+            holes_until,
+            log,
+            from,
+            until,
+        ] = names.each_ref().map(|name| stored.remove(name).unwrap_or(0));
         (offset > 0).then(|| Self {
             next_offset: (offset - 1) as i64,
             leader_epoch: (epoch as i64 - 1) as i32,
@@ -41,6 +84,8 @@ impl PartitionPosition {
             deleted_key,
             whole_at: UnixMillis(whole_at),
             thinned_until: thinned_until as i64,
+            holes_until: holes_until.max(thinned_until) as i64,
+            put_off: PutOffChanges { log: log as u32, from: from as i64, until: until as i64 },
         })
     }
 
@@ -55,6 +100,10 @@ impl PartitionPosition {
             self.deleted_key,
             self.whole_at.0,
             self.thinned_until as u64,
+            self.holes_until as u64,
+            self.put_off.log.into(),
+            self.put_off.from as u64,
+            self.put_off.until as u64,
         ]
     }
 }

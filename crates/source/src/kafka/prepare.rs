@@ -120,7 +120,9 @@ pub(super) async fn readers(
                 start = start.min(old.next_offset);
             }
             let whole_at = readers.get(first_reader).map_or(run.now(), |sibling| sibling.committed.whole_at);
-            let mut position = known.unwrap_or(PartitionPosition { whole_at, ..PartitionPosition::at(start) });
+            let holes_until = if start > 0 { start + 1 } else { 0 };
+            let mut position =
+                known.unwrap_or(PartitionPosition { whole_at, holes_until, ..PartitionPosition::at(start) });
             if position.whole_at == UnixMillis(0) {
                 position.whole_at = source.current_at.unwrap_or(UnixMillis(0));
             }

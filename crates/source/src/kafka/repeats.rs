@@ -371,6 +371,10 @@ impl TakenChanges {
         self.marks_of(SNAPSHOTS).any(|snapshot| precedes(version, snapshot))
     }
 
+    pub fn has_positions(&self) -> bool {
+        self.marks.range((SNAPSHOTS, 0)..).any(|(&(_, log), _)| log != 0)
+    }
+
     pub fn has_truncated_rows(&self) -> bool {
         self.marks.contains_key(&(PARTIAL_TRUNCATES, 0))
     }
@@ -419,6 +423,11 @@ impl TakenChanges {
                             self.recent.raise_floor(version);
                         }
                         seen.entry(version.log).or_default().raise(version, 0);
+                        // One that is past the mark was not written here, and may have been put off.
+                        let mark = self.marks.get(&(partition, version.log)).filter(|_| !self.lacks_marks);
+                        if mark.is_some_and(|mark| precedes(&mark.version, version)) {
+                            continue;
+                        }
                         // Without marks, every record was written, so the table has the last and not the greatest.
                         if self.lacks_marks || self.recent.get(key).is_none_or(|last| !precedes(version, last)) {
                             self.recent.insert(key, *version);

@@ -1,5 +1,6 @@
 //! Follows a source's partitions. Each commit has all the records that have arrived since the one before, and the offsets after them.
 
+mod order;
 mod pairs;
 
 use std::collections::BTreeMap;
@@ -11,18 +12,19 @@ use futures::FutureExt;
 use silt_core::catalog::{MirrorState, OriginTable, SourceSlot, SourceState};
 use silt_core::{Error, Result, UnixMillis};
 use silt_log::ddl::SourceEvent;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::order::{SEARCH_INTERVAL, TurnReason};
 use super::batches::KafkaRecord;
 use super::cluster::KafkaCluster;
 use super::envelope::{TopicChange, TopicReader};
 use super::fetches::{BrokerFetches, FetchTerms, SHORT_WAIT_MS};
 use super::key_changes::WaitingHalves;
-use super::merge::TopicMerge;
 use super::partition::PartitionReader;
 use super::position::PartitionPosition;
 use super::repeats::{PartitionTail, RecordVerdict, TakenChanges};
+use super::rewinds::TopicRewinds;
 use super::stamp::RecordStamp;
 use super::{older_rows, retyping, samples};
 use crate::apply::ChangeApplier;
@@ -55,12 +57,17 @@ enum Turn {
     /// It has moved, and so has this other reader, which had the other half.
     Met(usize),
     Waits,
+    /// Changes have been put off, so other records may now be first.
+    Uncovered,
     Ends(FollowerEnding),
 }
 
 struct FollowedTopic {
     records: TopicReader,
     taken: TakenChanges,
+    rewinds: TopicRewinds,
+    /// Whether its records tell where they stand in their database's log.
+    has_positions: bool,
     readers: Range<usize>,
     partitions_counted_at: Option<Instant>,
 }
@@ -97,6 +104,8 @@ impl<'a> TopicFollower<'a> {
         let first_reader = |place| readers.partition_point(|reader| reader.place < place);
         let topics = taken.into_iter().enumerate().map(|(place, taken)| FollowedTopic {
             records: TopicReader::new(&run.source.tables[place].origin, &run.source.options),
+            rewinds: TopicRewinds::default(),
+            has_positions: taken.has_positions(),
             taken,
             partitions_counted_at: None,
             readers: first_reader(place)..first_reader(place + 1),
@@ -121,8 +130,10 @@ impl<'a> TopicFollower<'a> {
     pub async fn run(&mut self, mut survey: AbortOnDropHandle<Result<FollowerEnding>>) -> Result<FollowerEnding> {
         loop {
             self.fetch().await?;
-            if let Some(ending) = self.take_arrived().await? {
-                return Ok(ending);
+            for place in 0..self.topics.len() {
+                if let Some(ending) = self.take_arrived(place).await? {
+                    return Ok(ending);
+                }
             }
             if self.changes_per_commit.is_some() && self.readers.iter().all(PartitionReader::is_at_limit) {
                 return self.commit().await.map(|()| FollowerEnding::Outdated);
@@ -144,6 +155,7 @@ impl<'a> TopicFollower<'a> {
                 ending = &mut survey, if self.changes_per_commit.is_none() => return ending.map_err(Error::internal)?,
                 outcome = self.fetches.receive(&mut self.cluster, &mut self.readers) => outcome?,
                 () = sleep_until(next_commit), if is_idle && has_news => {}
+                () = sleep(SEARCH_INTERVAL), if !self.waiting.0.is_empty() => {}
             }
         }
     }
@@ -260,63 +272,6 @@ impl<'a> TopicFollower<'a> {
         Ok(())
     }
 
-    /// Takes every record that has been fetched, and need not wait for another.
-    async fn take_arrived(&mut self) -> Result<Option<FollowerEnding>> {
-        for place in 0..self.topics.len() {
-            let topic = self.topics[place].readers.clone();
-            let mut merge = TopicMerge::default();
-            topic.clone().try_for_each(|index| self.offer(index, &mut merge))?;
-            loop {
-                let is_held_up = |index| self.waiting.hold_up(topic.clone(), &self.readers[index]);
-                let (index, may_wait) = match merge.pop(&self.readers, is_held_up) {
-                    Some(index) => (index, true),
-                    None if let Some(index) = self.waiting.take_forsaken(topic.clone(), &self.readers) => {
-                        merge.withdraw(index);
-                        (index, false)
-                    }
-                    None => break,
-                };
-                match self.take_turn(index, may_wait).await? {
-                    Turn::Done => {}
-                    Turn::Met(partner) => {
-                        merge.withdraw(partner);
-                        self.offer(partner, &mut merge)?;
-                    }
-                    Turn::Waits => continue,
-                    Turn::Ends(ending) => return Ok(Some(ending)),
-                }
-                self.waiting.0.remove(&index);
-                if self.applier.is_full || self.changes_per_commit.is_some_and(|most| self.open_changes >= most) {
-                    self.commit().boxed().await?;
-                }
-                self.suspect = None;
-                self.offer(index, &mut merge)?;
-                tokio::task::consume_budget().await;
-            }
-        }
-        Ok(None)
-    }
-
-    fn offer(&mut self, index: usize, merge: &mut TopicMerge) -> Result<()> {
-        self.stamp_first(index)?;
-        merge.offer(index, &self.readers[index]);
-        Ok(())
-    }
-
-    /// Moves past the tombstone of a delete, and reads the stamp of the next record.
-    fn stamp_first(&mut self, index: usize) -> Result<()> {
-        let reader = &mut self.readers[index];
-        let deleted_key = reader.taken.deleted_key;
-        if reader.peek(0)?.is_some_and(|record| record.value.is_none() && record.key_digest() == deleted_key) {
-            reader.advance();
-        }
-        if reader.stamp.is_none() {
-            let records = &mut self.topics[reader.place].records;
-            reader.stamp = reader.peek(0)?.map(|record| records.stamp(record));
-        }
-        Ok(())
-    }
-
     /// Returns the stamp of the reader's next record, which is blamed for any error.
     fn suspect_first(&mut self, index: usize) -> RecordStamp {
         let reader = &mut self.readers[index];
@@ -326,15 +281,24 @@ impl<'a> TopicFollower<'a> {
         stamp
     }
 
-    async fn take_turn(&mut self, index: usize, may_wait: bool) -> Result<Turn> {
+    async fn take_turn(&mut self, index: usize, reason: TurnReason) -> Result<Turn> {
         let PartitionReader { place, number, tried, .. } = self.readers[index];
         let stamp = self.suspect_first(index);
+        let verdict = self.topics[place].taken.judge(number, &stamp)?;
+        if verdict == RecordVerdict::New && reason == TurnReason::SentLate {
+            let arrived_at = self.readers[index].first().map(|(record, _)| record.arrival.at);
+            if self.uncover(index, |at| Some(at.instant) > arrived_at).boxed().await? {
+                self.readers[index].tried = tried;
+                self.suspect = None;
+                return Ok(Turn::Uncovered);
+            }
+        }
         let topic = &self.applier.run.source.tables[place].origin.topic;
         let at_micros = stamp.version.changed_at_micros;
-        match self.topics[place].taken.judge(number, &stamp)? {
+        match verdict {
             RecordVerdict::New if let Some(half) = self.half_of(index) => {
                 return match self.meet(index, half).boxed().await? {
-                    Turn::Waits if may_wait => {
+                    Turn::Waits if reason != TurnReason::Forsaken => {
                         self.readers[index].tried = tried;
                         self.suspect = None;
                         self.waiting.0.entry(index).or_insert(half);
@@ -386,8 +350,9 @@ impl<'a> TopicFollower<'a> {
     }
 
     async fn recall(&mut self, place: usize) -> Result<()> {
-        let FollowedTopic { records, taken, readers, .. } = &mut self.topics[place];
-        let ranges = samples::tails(&self.readers[readers.clone()], taken.records_to_recall());
+        let FollowedTopic { records, taken, readers, has_positions, .. } = &mut self.topics[place];
+        let readers = &self.readers[readers.clone()];
+        let ranges = samples::tails(readers, taken.records_to_recall());
         let mut tails = Vec::from_iter(ranges.iter().map(|range| PartitionTail {
             partition: range.partition,
             is_whole: false,
@@ -395,7 +360,10 @@ impl<'a> TopicFollower<'a> {
         }));
         let keep_stamp = |at: usize, record: &KafkaRecord| {
             tails[at].is_whole |= record.offset == 0;
-            tails[at].stamps.push(records.stamp(record));
+            let stamp = records.stamp(record);
+            if !readers[at].passes_over(record.offset, &stamp, *has_positions) {
+                tails[at].stamps.push(stamp);
+            }
             ControlFlow::Continue(())
         };
         samples::visit(&mut self.cluster, &self.applier.run.source.tables[place].origin, ranges, keep_stamp).await?;

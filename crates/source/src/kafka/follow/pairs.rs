@@ -1,7 +1,5 @@
 //! How a follower takes the two halves of a [change of key](crate::kafka::key_changes), and checks that a delete means its row.
 
-use std::cmp::Ordering;
-
 use futures::FutureExt;
 use silt_core::{Result, UnixMillis};
 use tokio::time::Instant;
@@ -11,7 +9,7 @@ use crate::changes::SentChange;
 use crate::kafka::batches::{KafkaRecord, KeyChangeHalf};
 use crate::kafka::envelope::TopicChange;
 use crate::kafka::key_changes::{PAIR_RECORDS, WaitingHalf};
-use crate::kafka::stamp::{RecordKind, RecordStamp, compare};
+use crate::kafka::stamp::{RecordKind, RecordStamp};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::cannot_follow;
 
@@ -67,7 +65,7 @@ impl TopicFollower<'_> {
         let now = self.applier.run.now();
         let sent_at =
             if record.offset < reader.backlog_end { now.min(UnixMillis(record.unix_millis as u64)) } else { now };
-        Some(WaitingHalf { half, stamp, sent_at })
+        Some(WaitingHalf { half, stamp, sent_at, since: Instant::now() })
     }
 
     /// Writes a change of key if its other half has been reached.
@@ -83,11 +81,6 @@ impl TopicFollower<'_> {
             Some((record, _)) => (index, record.clone()),
             None if let Some(partner) = self.waiting.take_partner(self.topics[place].readers.clone(), own) => {
                 (partner, self.readers[partner].peek(0)?.expect("it waits at its half").clone())
-            }
-            // Connect has crashed here, and started again from further back. So both halves are still to come.
-            None if next.as_ref().is_some_and(|(_, next)| is_sent_again(next, &own.stamp)) => {
-                self.readers[index].advance();
-                return Ok(Turn::Done);
             }
             None => return Ok(Turn::Waits),
         };
@@ -117,14 +110,17 @@ impl TopicFollower<'_> {
         Ok(if partner == index { Turn::Done } else { Turn::Met(partner) })
     }
 
-    /// It looks past its tombstone.
+    /// It looks past its tombstone, which may have been sent several times.
     fn record_after_first(&mut self, index: usize) -> Result<Option<(KafkaRecord, RecordStamp)>> {
         let reader = &mut self.readers[index];
         let records = &mut self.topics[reader.place].records;
         reader.peek(PAIR_RECORDS - 1)?;
         let key = reader.peek(0)?.and_then(|first| first.key.clone());
-        let tombstones = usize::from(reader.peek(1)?.is_some_and(|next| next.value.is_none() && next.key == key));
-        Ok(reader.peek(1 + tombstones)?.map(|next| (next.clone(), records.stamp(next))))
+        let mut ahead = 1;
+        while reader.peek(ahead)?.is_some_and(|next| next.value.is_none() && next.key == key) {
+            ahead += 1;
+        }
+        Ok(reader.peek(ahead)?.map(|next| (next.clone(), records.stamp(next))))
     }
 
     /// Moves past a reader's half, and returns its row.
@@ -136,11 +132,4 @@ impl TopicFollower<'_> {
         self.pass(index);
         Ok(row)
     }
-}
-
-/// Whether the record that follows a half in its partition is from no later in the database's log.
-fn is_sent_again(next: &RecordStamp, half: &RecordStamp) -> bool {
-    !next.version.is_snapshot
-        && next.version.changed_at_micros <= half.version.changed_at_micros
-        && compare(&next.version, &half.version).is_some_and(Ordering::is_le)
 }

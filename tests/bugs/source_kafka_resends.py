@@ -1,0 +1,137 @@
+"""What Kafka Connect's crashes and retries leave in a topic whose keys move. The records are made here, so each case is exact."""
+
+import json
+import os
+import random
+import time
+import zlib
+
+from harness import Cluster, case, happens, outcome
+from kafka import Broker
+from source_kafka import UNAVAILABLE, create
+from source_kafka_order import TOPIC, Followed, sent
+from sources import state
+
+
+def move(at, old, new, partitions=(0, 0)):
+    """The three records of a change of key."""
+    delete = sent(at, partitions[0], old, "d", half="newkey")
+    return [delete, delete | {"value": None}, sent(at, partitions[1], new, "c", half="oldkey", note=UNAVAILABLE)]
+
+
+def sent_at(millis, record):
+    value = record["value"] and json.dumps(json.loads(record["value"]) | {"ts_ms": millis})
+    return record | {"value": value, "timestamp": millis}
+
+
+def expect_of_a_backlog(partitions, records, *rows):
+    with Broker() as broker, Cluster() as cluster:
+        it, began = Followed(broker, cluster, partitions), int(time.time() * 1000)
+        it.alter("PAUSE")
+        broker.send(TOPIC, *(sent_at(began + at, record) for at, record in enumerate(records)))
+        it.alter("RESUME")
+        it.expect_of_a_copy_too(*rows)
+
+
+@case
+def a_half_that_ends_a_run_is_kept_though_its_key_moves():
+    insert, later = sent(1, 0, 1, "c", note="large"), [sent(3, 1, 3, "c"), sent(4, 2, 4, "c")]
+    first_run = [insert, *move(2, 1, 2, (0, 1)), *later]
+    second_run = [insert, *move(2, 1, 2, (2, 1)), *later, sent(5, 0, 5, "c")]
+    expect_of_a_backlog(3, first_run + second_run, (2, "large"), (3, None), (4, None), (5, None))
+
+
+@case
+def a_large_value_that_comes_again_behind_a_later_change_is_not_missed():
+    first_run = [sent(1, 0, 1, "c", note="old"), sent(4, 1, 4, "c")]
+    second_run = [sent(2, 1, 1, note="new"), sent(3, 2, 1, note=UNAVAILABLE), sent(4, 0, 4, "c")]
+    expect_of_a_backlog(3, first_run + second_run, (1, "new"), (4, None))
+
+
+@case
+def changes_that_are_put_off_are_taken_when_they_return_after_a_restart():
+    with Broker() as broker, Cluster() as cluster:
+        it, (delete, tombstone, insert) = Followed(broker, cluster), move(2, 1, 2, (0, 1))
+        it.take(sent(1, 0, 1, "c", note="large"))
+        it.alter("PAUSE")
+        broker.send(TOPIC, delete, tombstone, sent(3, 1, 3, "c"), insert, sent(4, 1, 4, "c"))
+        it.alter("RESUME")
+        it.expect((2, "large"), (4, None))
+        it.alter("RESUME")
+        it.take(delete, tombstone, sent(3, 0, 3, "c"))
+        it.expect_of_a_copy_too((2, "large"), (3, None), (4, None))
+
+
+@case
+def a_repeated_batch_that_begins_with_a_tombstone_removes_no_row():
+    delete = sent(2, 0, 1, "d")
+    batch = [delete | {"value": None}, sent(3, 0, 3, "c")]
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        it.take(sent(1, 0, 1, "c"), delete, *batch)
+        it.take(sent(4, 1, 1, "c", note="back"))
+        it.take(*batch)
+        it.expect_of_a_copy_too((1, "back"), (3, None))
+
+
+def random_history(dice):
+    """Returns the records of each change, and the rows that they leave."""
+    changes, table = [], {}
+    for at in range(1, 150):
+        id, other = (int(dice.random() ** 2 * 12) for _ in range(2))
+        if id not in table or dice.random() < 0.2:
+            changes.append([sent(at, 0, id, "u" if id in table else "c", note=str(at))])
+            table[id] = str(at)
+        elif other not in table:
+            changes.append(move(at, id, other))
+            table[other] = table.pop(id)
+        elif dice.random() < 0.5:
+            changes.append([sent(at, 0, id, note=UNAVAILABLE)])
+        else:
+            changes.append([sent(at, 0, id, "d"), sent(at, 0, id, "d") | {"value": None}])
+            del table[id]
+    return changes, sorted(table.items())
+
+
+def deliver(dice, changes, partitions):
+    """A crash loses another tail in each partition, a retry repeats a batch, and keys move at any time but amid a loss."""
+    delivered, saved, salt, clock = [], 0, 0, int(time.time() * 1000) - 3_600_000
+    for end in [*sorted(dice.sample(range(len(changes)), 3)), None]:
+        losses_from = len(changes) if end is None else max(saved, end - 12)
+        logs, cut = [[] for _ in range(partitions)], set()
+        for at, change in list(enumerate(changes))[saved:end]:
+            for record in change:
+                salt += at < losses_from and dice.random() < 0.02
+                clock += dice.random() < 0.3
+                partition = zlib.crc32(f"{salt} {record['key']}".encode()) % partitions
+                if at >= losses_from and dice.random() < 0.15:
+                    cut.add(partition)
+                if partition not in cut:
+                    logs[partition].append(sent_at(clock, record) | {"partition": partition})
+        for log in logs:
+            while log:
+                size = dice.randint(1, 6)
+                delivered += log[:size] * (2 if dice.random() < 0.05 else 1)
+                del log[:size]
+        saved, salt, clock = dice.randint(saved, losses_from), salt + dice.randrange(2), clock + 5000
+    return delivered
+
+
+@case
+def copies_of_random_topics_with_crashes_retries_and_moves_are_right():
+    first = int(os.environ.get("SILT_SEED", "1")) * 100
+    with Broker() as broker, Cluster() as cluster:
+        client, producer, wrong = cluster.connect(), broker.producer(), []
+        for seed in range(first, first + 30):
+            dice, name = random.Random(seed), f"t{seed}"
+            (changes, wanted), partitions = random_history(dice), dice.choice([1, 3, 5, 7])
+            broker.create(name, partitions)
+            broker.send(name, *deliver(dice, changes, partitions), producer=producer)
+            client.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, note text)")
+            client.execute(create(broker.address, f"'{name}'", name))
+            happens(lambda name=name: state(client, name)[0] in ("following", "failed"), 60)
+            if (found := (state(client, name), outcome(client, f"TABLE {name} ORDER BY id"))) != (("following", None), wanted):
+                wrong.append(seed)
+                print(f"seed {seed}, {partitions} partitions: {found}, not {wanted}")
+            client.execute(f"DROP SOURCE {name}")
+        assert not wrong, f"the copies of seeds {wrong} are wrong"
