@@ -178,7 +178,8 @@ def typed(id, **columns):
     fields = [{"type": "int32", "field": "id"}, *({"field": name, **schema} for name, (_, schema) in columns.items())]
     record = sent(id, 0, id, "c", **{name: value for name, (value, _) in columns.items()})
     schema = {"fields": [{"type": "struct", "field": "after", "fields": fields}]}
-    return record | {"value": json.dumps({"schema": schema, "payload": json.loads(record["value"])})}
+    value = json.dumps({"schema": schema, "payload": json.loads(record["value"])})
+    return record | {"value": value, "headers": {"__debezium.context.runId": "1"}}
 
 
 def expect_answer(client, query, *rows):

@@ -53,6 +53,8 @@ pub(super) struct KafkaRecord {
     pub value: Option<Bytes>,
     /// Debezium's headers say so if the record is one of the two that stand for a change of key.
     pub half: Option<KeyChangeHalf>,
+    /// A digest of the id that Debezium gives each start of its task. Older versions send none.
+    pub task_run: Option<u64>,
 }
 
 /// Digests are stored, and are never zero.
@@ -177,13 +179,17 @@ impl KafkaBatch {
         let offset = self.first_offset.saturating_add(varint(record)?);
         let (key, value) = (counted(record)?, counted(record)?);
         let mut half = None;
+        let mut task_run = None;
         for _ in 0..varint(record)? {
-            match counted(record)?.as_deref() {
+            let (name, content) = (counted(record)?, counted(record)?);
+            match name.as_deref() {
                 Some(b"__debezium.newkey") => half = Some(KeyChangeHalf::Delete),
                 Some(b"__debezium.oldkey") => half = Some(KeyChangeHalf::Create),
+                Some(b"__debezium.context.runId") => {
+                    task_run = content.map(|id| checksum(CrcAlgorithm::Crc64Nvme, &id))
+                }
                 _ => {}
             }
-            counted(record)?;
         }
         if !(self.first_offset..=self.last_offset).contains(&offset) {
             return Err(malformed());
@@ -196,6 +202,7 @@ impl KafkaBatch {
             key,
             value,
             half,
+            task_run,
         }))
     }
 }

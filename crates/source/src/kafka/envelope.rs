@@ -15,7 +15,7 @@ use silt_core::{ColumnType, Result};
 
 use super::batches::{KafkaRecord, KeyChangeHalf};
 use super::json::{ConnectSchema, JsonMembers, no_envelope, parse, text_of, unwrapped};
-use super::shapes::{self, DeclaredColumn};
+use super::shapes::{self, DeclaredColumn, Forerunner};
 use super::stamp::{RecordStamp, compare_at_best, hash_of, is_postgres};
 use super::values::{SentSpelling, is_blank, is_rough_interval, is_unavailable, may_lack_stand_in};
 use crate::postgres::describe::FoundTable;
@@ -61,6 +61,8 @@ struct KnownSchema {
     json: Box<[u8]>,
     /// For each of the table's columns.
     spellings: Arc<[SentSpelling]>,
+    /// The places in the table of its own columns.
+    columns: Arc<[usize]>,
 }
 
 enum SpelledValue {
@@ -79,6 +81,10 @@ pub(super) struct TopicReader {
     key_schema: Vec<u8>,
     text: Vec<u8>,
     values: Vec<SpelledValue>,
+    /// Those of the last change's schema, by their places in the table.
+    pub sent_columns: Arc<[usize]>,
+    /// It is looked up only when a column has taken the place of another.
+    pub forerunner: Option<Forerunner>,
 }
 
 impl TopicReader {
@@ -96,6 +102,8 @@ impl TopicReader {
             schemas: Vec::new(),
             text: Vec::new(),
             values: Vec::new(),
+            sent_columns: Arc::default(),
+            forerunner: None,
         }
     }
 
@@ -125,20 +133,23 @@ impl TopicReader {
         if op == "t" {
             return Ok(TopicChange::Truncate);
         }
-        let spellings = match self.known(schema) {
-            Some(spellings) => spellings,
+        let known = match self.schemas.iter().position(|known| *known.json == *schema) {
+            Some(place) => &self.schemas[place],
             None if let Some(declared) = ConnectSchema::read(text_of(schema)?)? => {
                 let mut columns = DeclaredColumn::of_envelope(declared)?;
                 for (column, (_, json)) in columns.iter_mut().zip(envelope.after.iter().flat_map(|after| &after.0)) {
                     column.is_unchanged = is_unavailable(json);
                 }
-                match shapes::grown(&self.table, &columns, self.options.shard_column.is_some(), version)? {
+                let is_shard = self.options.shard_column.is_some();
+                match shapes::grown(&self.table, &columns, is_shard, version, self.forerunner.as_ref())? {
                     Some(grown) => return Ok(TopicChange::Outgrown(grown.into())),
                     None => self.learn(schema, columns),
                 }
             }
             None => self.learn(schema, Vec::new()),
         };
+        let (spellings, columns) = (known.spellings.clone(), known.columns.clone());
+        self.sent_columns = columns;
         match (op, envelope.before, envelope.after) {
             ("d", ..) if let Some(key) = self.key_row(record, Some(&spellings))? => Ok(TopicChange::Delete(key)),
             ("d", Some(before), _) => self.row(&parse(before.get())?, &spellings, false, None).map(TopicChange::Delete),
@@ -178,10 +189,7 @@ impl TopicReader {
 
     /// What a delete tells of its row, if that is more than its key. Also returns whether the key may be made up.
     pub fn deleted_row(&mut self, record: &KafkaRecord) -> Result<Option<(SentRow, bool)>> {
-        let (schema, payload) = self.divide(record.value.as_deref().unwrap_or(b"null"))?;
-        let before = parse::<Option<ChangeEnvelope>>(payload)?.and_then(|envelope| envelope.before);
-        let (Some(before), Some(spellings)) = (before, self.known(schema)) else { return Ok(None) };
-        let mut before: JsonMembers = parse(before.get())?;
+        let Some((mut before, spellings)) = self.before(record)? else { return Ok(None) };
         let is_key = |name: &str| self.columns.get(name).is_some_and(|&at| self.table.columns[at].key_place.is_some());
         before.0.retain(|(name, json)| is_key(name) || !is_blank(json));
         if before.0.iter().all(|(name, _)| is_key(name)) {
@@ -189,6 +197,18 @@ impl TopicReader {
         }
         let has_blank_key = before.0.iter().filter(|(name, _)| is_key(name)).all(|(_, json)| is_blank(json));
         Ok(Some((self.row(&before, &spellings, false, None)?, has_blank_key)))
+    }
+
+    /// What an update tells of the row that it has replaced.
+    pub fn updated_row(&mut self, record: &KafkaRecord) -> Result<Option<SentRow>> {
+        let Some((before, spellings)) = self.before(record)? else { return Ok(None) };
+        self.row(&before, &spellings, true, None).map(Some)
+    }
+
+    fn before<'a>(&self, record: &'a KafkaRecord) -> Result<Option<(JsonMembers<'a>, Arc<[SentSpelling]>)>> {
+        let (schema, payload) = self.divide(record.value.as_deref().unwrap_or(b"null"))?;
+        let before = parse::<Option<ChangeEnvelope>>(payload)?.and_then(|envelope| envelope.before);
+        Ok(before.map(|before| parse(before.get())).transpose()?.zip(self.known(schema)))
     }
 
     /// Returns the schema and the payload.
@@ -205,7 +225,8 @@ impl TopicReader {
         self.schemas.iter().find(|known| *known.json == *schema).map(|known| known.spellings.clone())
     }
 
-    fn learn(&mut self, schema: &[u8], declared: Vec<DeclaredColumn>) -> Arc<[SentSpelling]> {
+    fn learn(&mut self, schema: &[u8], declared: Vec<DeclaredColumn>) -> &KnownSchema {
+        let columns = declared.iter().filter_map(|column| self.columns.get(&column.name).copied()).collect();
         let mut declared = HashMap::<_, _>::from_iter(declared.into_iter().map(|column| (column.name.clone(), column)));
         let spellings = Arc::from_iter(self.table.columns.iter().map(|column| match declared.remove(&column.name) {
             Some(it) if (it.ty, column.held_as) == (ColumnType::Real, ColumnType::Double) => SentSpelling::WidenedReal,
@@ -213,8 +234,8 @@ impl TopicReader {
             None => SentSpelling::assumed(column, self.options.has_binary_decimals),
         }));
         self.schemas.truncate(MAX_KNOWN_SCHEMAS - 1);
-        self.schemas.insert(0, KnownSchema { json: schema.into(), spellings: spellings.clone() });
-        spellings
+        self.schemas.insert(0, KnownSchema { json: schema.into(), spellings, columns });
+        &self.schemas[0]
     }
 
     /// Checks the record's key, if it has one, and returns it with its schema.
@@ -231,9 +252,10 @@ impl TopicReader {
         let Some((schema, members)) = self.key(record)? else { return Ok(None) };
         let spellings = match of_value.filter(|_| schema == b"null").cloned().or_else(|| self.known(schema)) {
             Some(spellings) => spellings,
-            None => {
-                self.learn(schema, ConnectSchema::read(text_of(schema)?)?.map_or(Vec::new(), DeclaredColumn::of_key))
-            }
+            None => self
+                .learn(schema, ConnectSchema::read(text_of(schema)?)?.map_or(Vec::new(), DeclaredColumn::of_key))
+                .spellings
+                .clone(),
         };
         self.row(&members, &spellings, false, None).map(Some)
     }

@@ -28,6 +28,7 @@ mod samples;
 mod sasl;
 mod shapes;
 mod stamp;
+mod suspicions;
 mod topics;
 mod values;
 

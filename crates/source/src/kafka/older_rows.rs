@@ -43,7 +43,8 @@ async fn search_nulls(
     outputs: Vec<Expr>,
 ) -> Result<RowStream> {
     let mut filter = Expr::IsNull(field(mirror, table, column)?.into());
-    if let Some(old) = table.topic.columns[column].renamed_from {
+    let history = &table.topic.columns[column];
+    if let (Some(old), None) = (history.renamed_from, &history.backfill) {
         filter = and(filter, Expr::IsNotNull(field(mirror, table, old)?.into()));
     }
     search_own(run, workspace, mirror, outputs, filter).await
@@ -51,9 +52,19 @@ async fn search_nulls(
 
 pub(super) async fn has_rows(run: &SourceRun, table: TableId) -> Result<bool> {
     let mut search = run.begin().await?;
-    let mirror = table_in(search.workspace(), table).await?;
+    is_any(search_all(run, search.workspace(), table).await?).await
+}
+
+pub(super) async fn count(run: &SourceRun, table: TableId) -> Result<u64> {
+    let mut search = run.begin().await?;
+    let rows = search_all(run, search.workspace(), table).await?;
+    rows.try_fold(0, |count, batch| std::future::ready(Ok(count + batch.num_rows() as u64))).await
+}
+
+async fn search_all(run: &SourceRun, workspace: &mut Workspace, table: TableId) -> Result<RowStream> {
+    let mirror = table_in(workspace, table).await?;
     let outputs = vec![syntax::field("shared", &mirror.schema.columns[0])];
-    is_any(search_own(run, search.workspace(), &mirror, outputs, Expr::value(ast::Value::Boolean(true))).await?).await
+    search_own(run, workspace, &mirror, outputs, Expr::value(ast::Value::Boolean(true))).await
 }
 
 async fn is_any(rows: RowStream) -> Result<bool> {
@@ -84,8 +95,8 @@ pub(super) async fn fill(run: &mut SourceRun) -> Result<()> {
             let mut value = stored::expression(&format!("NULL::{}", own.held_as))?;
             if let Expr::Cast { expr, .. } = &mut value {
                 match (history.renamed_from, &history.backfill) {
-                    (Some(old), _) => **expr = field(&mirror, &table.origin, old)?,
-                    (None, Some(backfill)) => **expr = text(backfill),
+                    (Some(old), None) => **expr = field(&mirror, &table.origin, old)?,
+                    (_, Some(backfill)) => **expr = text(backfill),
                     (None, None) => {}
                 }
             }

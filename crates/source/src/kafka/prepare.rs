@@ -10,11 +10,12 @@ use silt_log::ddl::SourceEvent;
 
 use super::batches::KafkaRecord;
 use super::cluster::{EARLIEST, KafkaCluster, LATEST};
-use super::json::{ConnectSchema, unwrapped};
 use super::partition::PartitionReader;
 use super::position::PartitionPosition;
 use super::repeats::{TakenChanges, TopicFacts};
 use super::shapes::{self, DeclaredColumn, redescribe};
+use super::suspicions::columns::ColumnSuspicions;
+use super::suspicions::snapshots::RepeatedSnapshot;
 use super::{older_rows, samples};
 use crate::rewrite;
 use crate::run::{SourceRun, cannot_follow, table_in};
@@ -24,6 +25,13 @@ const MIN_SHARE_BYTES: usize = 32 << 10;
 /// A source keeps one recent key for so many of the bytes that it may gather.
 const BYTES_PER_RECENT_KEY: usize = 40;
 const MIN_RECENT_KEYS: usize = 400;
+
+/// What a table has learned from the records that it has taken.
+pub(super) struct TopicMemory {
+    pub taken: TakenChanges,
+    pub columns: ColumnSuspicions,
+    pub snapshot: RepeatedSnapshot,
+}
 
 pub(super) fn topic_names(run: &SourceRun) -> Vec<String> {
     run.source.tables.iter().map(|table| &table.origin.topic.name).chain(&run.source.awaited_topics).cloned().collect()
@@ -80,8 +88,7 @@ async fn learn_types(run: &mut SourceRun, cluster: &mut KafkaCluster, readers: &
     let known = run.source.tables[place].origin.clone();
     let mut learned = OriginTable::clone(&known);
     let learn = |_, record: &KafkaRecord| {
-        let schema = record.value.as_deref().and_then(|value| ConnectSchema::read(unwrapped(value).ok()?.0).ok()?);
-        if let Some(Ok(declared)) = schema.map(DeclaredColumn::of_envelope) {
+        if let Some(declared) = DeclaredColumn::of_record(record) {
             shapes::note_types(&mut learned, &declared);
         }
         ControlFlow::Continue(())
@@ -94,7 +101,7 @@ async fn learn_types(run: &mut SourceRun, cluster: &mut KafkaCluster, readers: &
 pub(super) async fn readers(
     run: &mut SourceRun,
     cluster: &mut KafkaCluster,
-) -> Result<(Vec<PartitionReader>, Vec<TakenChanges>)> {
+) -> Result<(Vec<PartitionReader>, Vec<TopicMemory>)> {
     begin_copies(run, cluster).await?;
     let mut stored = BTreeMap::from_iter(run.node.log().offsets(run.claim.task).await?);
     let (mut readers, mut taken, mut changes) = (Vec::<PartitionReader>::new(), Vec::new(), Vec::new());
@@ -155,11 +162,15 @@ pub(super) async fn readers(
         let facts = TopicFacts {
             partitions: own.len(),
             has_passed_records,
-            has_all_rows: topic.has_all_rows && !own.iter().any(|reader| reader.may_lack_records),
+            has_all_rows: topic.has_all_rows && topic.skipped.is_empty(),
             truncation: topic.truncation,
             recent_keys,
         };
-        taken.push(TakenChanges::take_from(&mut stored, table.target(), facts));
+        taken.push(TopicMemory {
+            taken: TakenChanges::take_from(&mut stored, table.target(), facts),
+            columns: ColumnSuspicions::take_from(&mut stored, table.target(), table.origin.columns.len()),
+            snapshot: RepeatedSnapshot::take_from(&mut stored, table.target()),
+        });
     }
     // The rest belong to tables that have left the source, or have been replaced.
     changes.extend(stored.into_keys().map(|name| (name, 0)));

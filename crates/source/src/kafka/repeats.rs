@@ -49,6 +49,7 @@ pub(super) enum RecordVerdict {
     /// It is a `TRUNCATE` of one of the tables that share the topic, and nothing tells which rows are that one's.
     PartialTruncate,
     /// Debezium has begun its first snapshot again, and will send no delete for the rows that have gone since its last try.
+    /// That holds only if Kafka has removed no record, such as the last of that try.
     SnapshotRestarts,
     /// The database's positions have begun anew.
     Reset {
@@ -135,7 +136,7 @@ pub(super) struct TakenChanges {
 pub(super) struct TopicFacts {
     pub partitions: usize,
     pub has_passed_records: bool,
-    /// Whether all the table's rows are from the topic, and no record of it can have been missed, such as a snapshot's last.
+    /// Whether all the table's rows are from the topic, and none of its records is skipped.
     pub has_all_rows: bool,
     pub truncation: Option<ChangeVersion>,
     pub recent_keys: usize,
@@ -239,9 +240,7 @@ impl TakenChanges {
             }
         }
         Ok(match stamp.key {
-            _ if stamp.kind == RecordKind::Truncate && self.marks_of(TABLES).any(|it| it.log != stamp.table) => {
-                RecordVerdict::PartialTruncate
-            }
+            _ if stamp.kind == RecordKind::Truncate && self.has_other_tables(stamp) => RecordVerdict::PartialTruncate,
             _ if stamp.kind == RecordKind::Truncate => self.judge_truncate(version),
             _ if version.is_snapshot && self.restarts_snapshot(stamp) => RecordVerdict::SnapshotRestarts,
             Some(key) if version.is_snapshot => self.judge_snapshot_row(key, version, own),
@@ -256,8 +255,25 @@ impl TakenChanges {
             && !self.marks.contains_key(&(SNAPSHOT_ENDS, 0))
             && self.has_all_rows
             && self.marks.range((TRUNCATES, 0)..).next().is_none()
-            && self.marks_of(TABLES).all(|table| table.log == stamp.table)
+            && !self.has_other_tables(stamp)
             && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))
+    }
+
+    /// Whether this may be the first row of a snapshot that Debezium makes because it has no position.
+    pub fn may_begin_anew(&self, stamp: &RecordStamp) -> bool {
+        let has_changes = self.latest_micros.contains_key(&stamp.version.log);
+        stamp.is_of_one_read
+            && if is_postgres(&stamp.version) { stamp.is_understated } else { !has_changes }
+            && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))
+    }
+
+    pub fn has_other_tables(&self, stamp: &RecordStamp) -> bool {
+        self.marks_of(TABLES).any(|it| it.log != stamp.table)
+    }
+
+    /// That of the record's key, if it is recent.
+    pub fn last_change_of(&self, stamp: &RecordStamp) -> Option<ChangeVersion> {
+        self.recent.get(stamp.key?).copied()
     }
 
     fn is_undone_by(stamp: &RecordStamp, truncation: &ChangeVersion) -> Result<bool> {

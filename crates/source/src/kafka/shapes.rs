@@ -10,7 +10,8 @@ use silt_core::catalog::{ChangeVersion, OriginColumn, OriginTable, TopicColumn};
 use silt_core::{Class, ColumnType, Result};
 use silt_log::ddl::SourceEvent;
 
-use super::json::ConnectSchema;
+use super::batches::KafkaRecord;
+use super::json::{ConnectSchema, unwrapped};
 use super::stamp::{compare_at_best, is_postgres};
 use super::values::SentSpelling;
 use crate::postgres::describe::{FoundTable, in_key};
@@ -26,7 +27,20 @@ pub(super) struct DeclaredColumn {
     pub is_unchanged: bool,
 }
 
+/// The record that Debezium sent last before one with new columns. It has no columns if Kafka no longer has it.
+#[derive(Default)]
+pub(super) struct Forerunner {
+    pub columns: Vec<DeclaredColumn>,
+    /// If so, Debezium's own list of columns has not changed between the two.
+    pub is_of_same_task_run: bool,
+}
+
 impl DeclaredColumn {
+    pub fn of_record(record: &KafkaRecord) -> Option<Vec<Self>> {
+        let (schema, _) = unwrapped(record.value.as_deref()?).ok()?;
+        Self::of_envelope(ConnectSchema::read(schema).ok()??).ok()
+    }
+
     pub fn of_key(key: ConnectSchema) -> Vec<Self> {
         key.fields.into_iter().map(Self::new).collect()
     }
@@ -170,13 +184,23 @@ pub(super) fn begin_copy(table: &mut OriginTable) {
     table.topic.columns.iter_mut().for_each(|history| history.is_gone = history.added_by.is_some());
 }
 
-/// The column that has vanished from where this one appears, and whether only a rename can have done that.
+/// How a column has come to stand in the place of another.
+#[derive(Clone, Copy, PartialEq)]
+enum Succession {
+    Renamed,
+    /// It has a default of its own, which a rename does not give.
+    Replaced,
+    Unknown,
+}
+
+/// The column that has vanished from where this one appears.
 fn predecessor(
     table: &OriginTable,
     declared: &[DeclaredColumn],
     at: usize,
     version: &ChangeVersion,
-) -> Option<(usize, bool)> {
+    forerunner: Option<&Forerunner>,
+) -> Option<(usize, Succession)> {
     let live = table.columns.iter().zip(&table.topic.columns).enumerate();
     let live = Vec::from_iter(live.filter(|(_, (_, history))| history.added_by.is_some() && !history.is_gone));
     let place_of = |sent: &DeclaredColumn| live.iter().position(|(_, (column, _))| column.name == sent.name);
@@ -187,8 +211,22 @@ fn predecessor(
     // PostgreSQL adds columns only at the end.
     let next = declared.iter().enumerate().skip(at).find_map(|(later, sent)| Some((later, place_of(sent)?)));
     let is_amid_others = next.is_some_and(|(later, place)| place + at == after_neighbor.unwrap_or(at) + later);
-    let is_sure = is_postgres(version) && (is_amid_others || (new.is_unchanged && live.len() == declared.len()));
-    (is_alike && declared.iter().all(|it| it.name != column.name)).then_some((old, is_sure))
+    let was_there = is_postgres(version) && (is_amid_others || (new.is_unchanged && live.len() == declared.len()));
+    let former = forerunner.and_then(|it| it.columns.iter().find(|former| former.name == column.name));
+    let succession = match former {
+        Some(_) if was_there && forerunner.is_some_and(|it| it.is_of_same_task_run) => Succession::Renamed,
+        Some(former) if !was_there && new.default.is_some() && new.default != former.default => Succession::Replaced,
+        _ => Succession::Unknown,
+    };
+    (is_alike && declared.iter().all(|it| it.name != column.name)).then_some((old, succession))
+}
+
+/// Of the declared columns, the place of the last one that the table's records had already.
+fn last_live(table: &OriginTable, declared: &[DeclaredColumn]) -> Option<usize> {
+    declared.iter().rposition(|sent| {
+        let mut columns = table.columns.iter().zip(&table.topic.columns);
+        columns.any(|(column, history)| history.added_by.is_some() && !history.is_gone && column.name == sent.name)
+    })
 }
 
 /// The table as it must be to take a record with these columns, if it is not so already.
@@ -197,6 +235,7 @@ pub(super) fn grown(
     declared: &[DeclaredColumn],
     is_shard: bool,
     version: &ChangeVersion,
+    forerunner: Option<&Forerunner>,
 ) -> Result<Option<FoundTable>> {
     let mut table = known.clone();
     let mut backfills = vec![None; known.columns.len()];
@@ -207,6 +246,7 @@ pub(super) fn grown(
     }
     note_types(&mut table, declared);
     let before = table.clone();
+    let last_live = last_live(&before, declared);
     for (at, (column, history)) in table.columns.iter_mut().zip(&mut table.topic.columns).enumerate() {
         let sent_at = declared.iter().position(|it| it.name == column.name);
         let sent = sent_at.map(|at| &declared[at]);
@@ -215,11 +255,15 @@ pub(super) fn grown(
             (None, Some(sent)) => {
                 history.has_older_rows |= at >= known.columns.len();
                 history.added_by = Some(*version);
-                let renamed = sent_at.and_then(|at| predecessor(&before, declared, at, version));
-                if let Some((old, is_sure)) = renamed.or(history.renamed_from.map(|old| (old, false))) {
-                    history.renamed_from = Some(old);
-                    history.needs_fill = is_sure;
-                    history.may_lack_values = !is_sure;
+                let replaced = sent_at.and_then(|at| predecessor(&before, declared, at, version, forerunner));
+                let replaced = replaced.or(history.renamed_from.map(|old| (old, Succession::Unknown)));
+                history.renamed_from = replaced.map(|(old, _)| old);
+                if let Some((_, succession @ (Succession::Renamed | Succession::Unknown))) = replaced {
+                    history.needs_fill = succession == Succession::Renamed;
+                    history.may_lack_values = !history.needs_fill;
+                    backfills[at] = None;
+                } else if is_postgres(version) && sent_at < last_live {
+                    // It was there before Debezium began to send it, so its default says nothing of older rows.
                     backfills[at] = None;
                 } else {
                     history.backfill.clone_from(&sent.default);

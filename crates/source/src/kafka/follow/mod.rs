@@ -2,11 +2,11 @@
 
 mod order;
 mod pairs;
+mod warnings;
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use silt_core::catalog::{MirrorState, OriginTable, SourceSlot, SourceState};
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::order::{SEARCH_INTERVAL, TurnReason};
+use self::warnings::CHECKED_UPDATES;
 use super::batches::KafkaRecord;
 use super::cluster::KafkaCluster;
 use super::envelope::{TopicChange, TopicReader};
@@ -23,17 +24,19 @@ use super::fetches::{BrokerFetches, FetchTerms, SHORT_WAIT_MS};
 use super::key_changes::WaitingHalves;
 use super::partition::PartitionReader;
 use super::position::PartitionPosition;
+use super::prepare::TopicMemory;
 use super::repeats::{PartitionTail, RecordVerdict, TakenChanges};
 use super::rewinds::TopicRewinds;
-use super::stamp::RecordStamp;
-use super::{older_rows, retyping, samples};
+use super::shapes::{DeclaredColumn, Forerunner};
+use super::stamp::{RecordKind, RecordStamp};
+use super::suspicions::columns::ColumnSuspicions;
+use super::suspicions::snapshots::RepeatedSnapshot;
+use super::{retyping, samples};
 use crate::apply::ChangeApplier;
 use crate::changes::SentChange;
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::SentValue;
 use crate::run::{SourceRun, cannot_follow, is_lasting};
-
-const NULL_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why a follower has ended, other than by an error.
 pub(super) enum FollowerEnding {
@@ -65,6 +68,9 @@ enum Turn {
 struct FollowedTopic {
     records: TopicReader,
     taken: TakenChanges,
+    columns: ColumnSuspicions,
+    snapshot: RepeatedSnapshot,
+    updates_to_check: usize,
     rewinds: TopicRewinds,
     /// Whether its records tell where they stand in their database's log.
     has_positions: bool,
@@ -88,9 +94,10 @@ pub(super) struct TopicFollower<'a> {
     copied_rows: u64,
     /// The reader and the offset of the record that is being written.
     suspect: Option<(usize, i64)>,
-    /// What [`older_rows::lacking_values`] last said.
+    /// What [`super::older_rows::lacking_values`] last said.
     lacking_values: Option<String>,
-    next_null_search: Instant,
+    /// When tables may next be queried for the sake of a warning.
+    next_search: Instant,
 }
 
 impl<'a> TopicFollower<'a> {
@@ -98,15 +105,18 @@ impl<'a> TopicFollower<'a> {
         run: &'a mut SourceRun,
         cluster: KafkaCluster,
         readers: Vec<PartitionReader>,
-        taken: Vec<TakenChanges>,
+        memories: Vec<TopicMemory>,
         changes_per_commit: Option<usize>,
     ) -> Self {
         let first_reader = |place| readers.partition_point(|reader| reader.place < place);
-        let topics = taken.into_iter().enumerate().map(|(place, taken)| FollowedTopic {
+        let topics = memories.into_iter().enumerate().map(|(place, memory)| FollowedTopic {
             records: TopicReader::new(&run.source.tables[place].origin, &run.source.options),
             rewinds: TopicRewinds::default(),
-            has_positions: taken.has_positions(),
-            taken,
+            has_positions: memory.taken.has_positions(),
+            taken: memory.taken,
+            columns: memory.columns,
+            snapshot: memory.snapshot,
+            updates_to_check: CHECKED_UPDATES,
             partitions_counted_at: None,
             readers: first_reader(place)..first_reader(place + 1),
         });
@@ -123,7 +133,7 @@ impl<'a> TopicFollower<'a> {
             copied_rows: 0,
             suspect: None,
             lacking_values: None,
-            next_null_search: Instant::now(),
+            next_search: Instant::now(),
         }
     }
 
@@ -206,24 +216,8 @@ impl<'a> TopicFollower<'a> {
         if self.readers.iter().any(|reader| reader.current_at.or(reader.drained_at).is_none()) {
             return Ok(());
         }
-        if !self.applier.run.source.tables.iter().any(|table| older_rows::may_lack_values(&table.origin)) {
-            self.lacking_values = None;
-        } else if self.next_null_search <= Instant::now() {
-            let began = Instant::now();
-            self.commit().await?;
-            self.applier.settle().await?;
-            self.lacking_values = older_rows::lacking_values(self.applier.run).boxed().await?;
-            self.next_null_search = Instant::now() + NULL_SEARCH_INTERVAL.max(began.elapsed() * 20);
-        }
-        let truncated = self.topics.iter().find(|topic| topic.taken.has_truncated_rows()).map(|topic| {
-            let reader = &self.readers[topic.readers.start];
-            format!(
-                "one of the tables that share topic '{}' was truncated, and its rows remain. To remove them, {}",
-                reader.topic,
-                reader.remedy()
-            )
-        });
-        self.applier.run.report(SourceState::Running, truncated.or_else(|| self.lacking_values.clone())).await
+        let warning = self.warning().await?;
+        self.applier.run.report(SourceState::Running, warning).await
     }
 
     async fn end_copies(&mut self) -> Result<()> {
@@ -252,7 +246,11 @@ impl<'a> TopicFollower<'a> {
     }
 
     async fn commit(&mut self) -> Result<()> {
-        let mut offsets = Vec::from_iter(self.topics.iter_mut().flat_map(|topic| topic.taken.take_uncommitted()));
+        let mut offsets = Vec::from_iter(self.topics.iter_mut().flat_map(|topic| {
+            [topic.taken.take_uncommitted(), topic.columns.take_uncommitted(), topic.snapshot.take_uncommitted()]
+                .into_iter()
+                .flatten()
+        }));
         for reader in self.readers.iter_mut().filter(|reader| reader.has_news()) {
             let names = PartitionPosition::names(self.applier.run.source.tables[reader.place].target(), reader.number);
             let numbers = names.into_iter().zip(reader.taken.stored()).zip(reader.committed.stored());
@@ -293,6 +291,10 @@ impl<'a> TopicFollower<'a> {
                 return Ok(Turn::Uncovered);
             }
         }
+        let snapshot = &self.topics[place].snapshot;
+        if verdict == RecordVerdict::New && snapshot.is_due && !snapshot.has(&stamp) {
+            self.count_surplus_rows(place).boxed().await?;
+        }
         let topic = &self.applier.run.source.tables[place].origin.topic;
         let at_micros = stamp.version.changed_at_micros;
         match verdict {
@@ -313,7 +315,9 @@ impl<'a> TopicFollower<'a> {
             }
             RecordVerdict::New => return self.take(index).await,
             RecordVerdict::SnapshotRestarts => {
-                self.truncate(place).boxed().await?;
+                if self.readers[self.topics[place].readers.clone()].iter().all(|it| it.taken.holes_until == 0) {
+                    self.truncate(place).boxed().await?;
+                }
                 return self.take(index).boxed().await;
             }
             RecordVerdict::Outdated => self.readers[index].advance(),
@@ -391,15 +395,22 @@ impl<'a> TopicFollower<'a> {
 
     /// Moves past a record that has been written.
     fn pass(&mut self, index: usize) {
-        let reader = &mut self.readers[index];
-        self.topics[reader.place].taken.note(reader.number, &reader.stamp.expect("it has been read"));
-        reader.advance();
+        let PartitionReader { place, number, stamp, .. } = self.readers[index];
+        let stamp = stamp.expect("it has been read");
+        self.note_signs(place, &stamp);
+        self.topics[place].taken.note(number, &stamp);
+        self.readers[index].advance();
     }
 
     async fn take(&mut self, index: usize) -> Result<Turn> {
         let place = self.readers[index].place;
         match self.read_first(index)? {
-            TopicChange::Upsert(row) => self.write(place, SentChange::new(None, Some(row))).await?,
+            TopicChange::Upsert(row) => {
+                if self.topics[place].updates_to_check > 0 {
+                    self.check_older_row(index).boxed().await?;
+                }
+                self.write(place, SentChange::new(None, Some(row))).await?;
+            }
             TopicChange::Delete(key) => {
                 self.check_delete(index, None).await?;
                 self.write(place, SentChange::new(Some(key), None)).await?;
@@ -420,11 +431,43 @@ impl<'a> TopicFollower<'a> {
         self.commit().await?;
         self.applier.truncate(place).await?;
         self.applier.is_full = true;
+        self.topics[place].snapshot.compare_with(0);
+        self.topics[place].columns.trust_older_rows();
         Ok(())
+    }
+
+    async fn find_forerunner(&mut self, index: usize) -> Result<Forerunner> {
+        let reader = &self.readers[index];
+        let (next, next_stamp) = reader.first().expect("it has just been read");
+        let FollowedTopic { records, readers, .. } = &mut self.topics[reader.place];
+        let mut last: Option<(u64, KafkaRecord)> = None;
+        let keep_last = |_, record: &KafkaRecord| {
+            let RecordStamp { kind, table, version, .. } = records.stamp(record);
+            if matches!(kind, RecordKind::Upsert | RecordKind::Delete)
+                && table == next_stamp.table
+                && last.as_ref().is_none_or(|(sent_at_micros, _)| *sent_at_micros <= version.sent_at_micros)
+            {
+                last = Some((version.sent_at_micros, record.clone()));
+            }
+            ControlFlow::Continue(())
+        };
+        let tails = samples::tails(&self.readers[readers.clone()], 4);
+        samples::visit(&mut self.cluster, &self.applier.run.source.tables[reader.place].origin, tails, keep_last)
+            .await?;
+        Ok(last.map_or_else(Forerunner::default, |(_, last)| Forerunner {
+            columns: DeclaredColumn::of_record(&last).unwrap_or_default(),
+            is_of_same_task_run: last.task_run.is_some() && last.task_run == next.task_run,
+        }))
     }
 
     async fn grow(&mut self, index: usize, found: FoundTable) -> Result<Turn> {
         let place = self.readers[index].place;
+        let has_successor = found.table.topic.columns.iter().any(|column| column.renamed_from.is_some());
+        if has_successor && self.topics[place].records.forerunner.is_none() {
+            self.topics[place].records.forerunner = Some(self.find_forerunner(index).await?);
+            return Ok(Turn::Done);
+        }
+        self.topics[place].updates_to_check = CHECKED_UPDATES;
         self.commit().await?;
         if retyping::needs_copy(self.applier.run, &mut self.cluster, &self.readers[index], &found.table).await? {
             return Ok(Turn::Ends(FollowerEnding::NeedsCopy { place, table: found.table.into() }));

@@ -1,0 +1,136 @@
+//! How a follower gathers its [suspicions](crate::kafka::suspicions), and words them for the source's `error`.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use silt_core::Result;
+use silt_core::catalog::TopicColumn;
+use tokio::time::Instant;
+
+use super::{FollowedTopic, TopicFollower};
+use crate::kafka::older_rows;
+use crate::kafka::stamp::{RecordKind, RecordStamp, compare_at_best};
+use crate::postgres::pgoutput::{SentRow, SentValue};
+
+const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
+/// After a start or a new column, so many updates are checked for what they tell of older rows. A look at the table counts for more.
+pub(super) const CHECKED_UPDATES: usize = 10_000;
+const UPDATES_PER_LOOK: usize = 300;
+
+impl TopicFollower<'_> {
+    /// Call it before the record is noted as taken.
+    pub(super) fn note_signs(&mut self, place: usize, stamp: &RecordStamp) {
+        let table = &self.applier.run.source.tables[place].origin;
+        let FollowedTopic { records, taken, columns, snapshot, .. } = &mut self.topics[place];
+        if !matches!(stamp.kind, RecordKind::Upsert | RecordKind::Delete) || taken.has_other_tables(stamp) {
+            return;
+        }
+        columns.note(table, &records.sent_columns, stamp);
+        if stamp.version.is_snapshot && table.topic.has_all_rows && taken.may_begin_anew(stamp) {
+            snapshot.begin(stamp);
+        }
+        snapshot.note(stamp);
+    }
+
+    pub(super) async fn count_surplus_rows(&mut self, place: usize) -> Result<()> {
+        self.commit().await?;
+        self.applier.settle().await?;
+        let run = &*self.applier.run;
+        self.topics[place].snapshot.compare_with(older_rows::count(run, run.source.tables[place].target()).await?);
+        Ok(())
+    }
+
+    /// An update that comes with its whole old row shows whether that was given the right values for newer columns.
+    pub(super) async fn check_older_row(&mut self, index: usize) -> Result<()> {
+        let reader = &self.readers[index];
+        let place = reader.place;
+        let table = self.applier.run.source.tables[place].origin.clone();
+        let FollowedTopic { records, taken, updates_to_check, .. } = &mut self.topics[place];
+        let is_newer = |it: &TopicColumn| it.has_older_rows && !it.is_gone;
+        if !table.topic.columns.iter().any(is_newer) {
+            *updates_to_check = 0;
+            return Ok(());
+        }
+        let Some((record, stamp)) = reader.first() else { return Ok(()) };
+        let has_that_row = stamp.version.log != 0
+            && !stamp.version.is_snapshot
+            && record.offset >= reader.taken.holes_until
+            && (table.topic.has_all_rows || !reader.is_copying)
+            && !taken.has_snapshot_after(&stamp.version);
+        if !has_that_row {
+            return Ok(());
+        }
+        *updates_to_check -= 1;
+        // Nothing else needs the old row, so one that cannot be read stops nothing.
+        let Ok(Some(old)) = records.updated_row(record) else { return Ok(()) };
+        let last_change = taken.last_change_of(stamp);
+        let key = old.iter().zip(&table.columns).map(|(value, it)| match it.key_place {
+            Some(_) => matches!(value, SentValue::Text(_)).then(|| value.clone()),
+            None => Some(SentValue::Null),
+        });
+        let Some(key) = key.collect::<Option<SentRow>>() else { return Ok(()) };
+        for (column, history) in table.topic.columns.iter().enumerate().filter(|(_, it)| is_newer(it)) {
+            let Some(added_by) = &history.added_by else { continue };
+            let SentValue::Text(text) = &old[column] else { continue };
+            if history.backfill.as_ref().is_some_and(|backfill| text == backfill)
+                || last_change.is_some_and(|last| compare_at_best(&last, added_by) != Ordering::Less)
+                || self.topics[place].updates_to_check < UPDATES_PER_LOOK
+            {
+                continue;
+            }
+            self.topics[place].updates_to_check -= UPDATES_PER_LOOK;
+            let mut wanted = key.clone();
+            wanted[column] = old[column].clone();
+            if !self.applier.has_row(place, &wanted).await? && self.applier.has_row(place, &key).await? {
+                self.topics[place].columns.suspect_older_rows(column);
+            }
+        }
+        Ok(())
+    }
+
+    /// Why a table may differ from its database's, if any may.
+    pub(super) async fn warning(&mut self) -> Result<Option<String>> {
+        let may_lack_values = self.applier.run.source.tables.iter().any(|it| older_rows::may_lack_values(&it.origin));
+        let is_due = |topic: &FollowedTopic| {
+            topic.snapshot.is_due
+                && topic.snapshot.has_ended
+                && self.readers[topic.readers.clone()].iter().all(|reader| reader.first().is_none())
+        };
+        let due = Vec::from_iter((0..self.topics.len()).filter(|&place| is_due(&self.topics[place])));
+        if !may_lack_values {
+            self.lacking_values = None;
+        }
+        if (may_lack_values || !due.is_empty()) && self.next_search <= Instant::now() {
+            let began = Instant::now();
+            for place in due {
+                self.count_surplus_rows(place).boxed().await?;
+            }
+            self.commit().await?;
+            self.applier.settle().await?;
+            self.lacking_values = older_rows::lacking_values(self.applier.run).boxed().await?;
+            self.next_search = Instant::now() + SEARCH_INTERVAL.max(began.elapsed() * 20);
+        }
+        let mut tables = self.topics.iter().zip(&self.applier.run.source.tables);
+        let of_rows = self.topics.iter().find_map(|topic| self.warning_of_rows(topic));
+        Ok(of_rows
+            .or_else(|| self.lacking_values.clone())
+            .or_else(|| tables.find_map(|(topic, table)| topic.columns.warning(&table.origin))))
+    }
+
+    fn warning_of_rows(&self, topic: &FollowedTopic) -> Option<String> {
+        let reader = self.readers.get(topic.readers.start)?;
+        let what = match topic.snapshot.surplus_rows {
+            _ if topic.taken.has_truncated_rows() => {
+                format!("one of the tables that share topic '{}' was truncated, and its rows remain", reader.topic)
+            }
+            0 => return None,
+            rows => format!(
+                "Debezium has begun topic '{}' anew, with a snapshot that lacks {rows} of the table's rows, which may have been \
+                 deleted",
+                reader.topic
+            ),
+        };
+        Some(format!("{what}. To remove them, {}", reader.remedy()))
+    }
+}

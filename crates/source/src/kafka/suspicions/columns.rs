@@ -1,0 +1,133 @@
+//! Follows which columns the records have. Some ways of coming and going leave rows with values that the database lacks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use silt_core::TableId;
+use silt_core::catalog::OriginTable;
+
+use crate::kafka::stamp::{RecordStamp, is_postgres};
+
+/// What is known of a column. These are stored.
+mod sign {
+    pub const SEEN: u64 = 1;
+    pub const SEEN_IN_CHANGES: u64 = 2;
+    pub const GONE: u64 = 4;
+    pub const ONLY_IN_SNAPSHOTS: u64 = 8;
+    pub const DOUBTFUL_IN_OLDER_ROWS: u64 = 16;
+}
+
+pub(in crate::kafka) struct ColumnSuspicions {
+    table: TableId,
+    signs: Vec<u64>,
+    /// When the columns of changes were last new. A late change from before that says nothing.
+    changed_at_micros: u64,
+    /// The columns of the last record, and whether it was from a snapshot.
+    last: Option<(Arc<[usize]>, bool)>,
+    has_news: bool,
+}
+
+impl ColumnSuspicions {
+    pub fn take_from(stored: &mut BTreeMap<String, u64>, table: TableId, columns: usize) -> Self {
+        let mut numbers = Self::names(table, columns).map(|name| stored.remove(&name).unwrap_or(0));
+        let changed_at_micros = numbers.next().unwrap_or(0);
+        Self { table, changed_at_micros, signs: numbers.collect(), last: None, has_news: false }
+    }
+
+    fn names(table: TableId, columns: usize) -> impl Iterator<Item = String> {
+        let signs = (0..columns).map(move |column| format!("{} column {column}", table.0));
+        [format!("{} columns at", table.0)].into_iter().chain(signs)
+    }
+
+    pub fn take_uncommitted(&mut self) -> Vec<(String, u64)> {
+        if !std::mem::take(&mut self.has_news) {
+            return Vec::new();
+        }
+        let numbers = [self.changed_at_micros].into_iter().chain(self.signs.iter().copied());
+        Self::names(self.table, self.signs.len()).zip(numbers).collect()
+    }
+
+    /// A record has been written whose schema has these of the table's columns, in this order.
+    pub fn note(&mut self, table: &OriginTable, sent: &Arc<[usize]>, stamp: &RecordStamp) {
+        let version = &stamp.version;
+        // An incremental snapshot does not tell its end.
+        if stamp.ends_snapshot || (version.is_snapshot && !stamp.is_of_one_read) {
+            self.trust_older_rows();
+        }
+        let is_as_before = self.last.as_ref().is_some_and(|last| (&last.0, last.1) == (sent, version.is_snapshot));
+        let is_late = !version.is_snapshot && version.changed_at_micros < self.changed_at_micros;
+        if sent.is_empty() || is_as_before || is_late {
+            return;
+        }
+        self.last = Some((sent.clone(), version.is_snapshot));
+        self.has_news = true;
+        self.signs.resize(table.columns.len(), 0);
+        let mut is_sent = vec![false; self.signs.len()];
+        sent.iter().for_each(|&column| is_sent[column] = true);
+        if !version.is_snapshot {
+            self.changed_at_micros = version.changed_at_micros;
+            self.suspect_new_columns(table, sent, is_postgres(version));
+        }
+        for (column, (signs, is_sent)) in self.signs.iter_mut().zip(is_sent).enumerate() {
+            let is_renamed = || table.topic.columns.iter().any(|it| it.renamed_from == Some(column));
+            *signs = match (is_sent, version.is_snapshot) {
+                (false, _) if *signs == 0 => 0,
+                (false, true) => sign::SEEN | sign::GONE,
+                (false, false) if *signs == sign::SEEN && is_postgres(version) && !is_renamed() => {
+                    sign::SEEN | sign::GONE | sign::ONLY_IN_SNAPSHOTS
+                }
+                (false, false) => (*signs | sign::GONE) & !sign::DOUBTFUL_IN_OLDER_ROWS,
+                (true, true) => (*signs | sign::SEEN) & !sign::GONE,
+                (true, false) if *signs & sign::GONE != 0 => {
+                    sign::SEEN | sign::SEEN_IN_CHANGES | sign::DOUBTFUL_IN_OLDER_ROWS
+                }
+                (true, false) => (*signs | sign::SEEN | sign::SEEN_IN_CHANGES) & !sign::ONLY_IN_SNAPSHOTS,
+            };
+        }
+    }
+
+    /// PostgreSQL adds columns only at the end, so one that appears amid others was there before, unless it is known to be renamed.
+    /// One that took another's place and got its default may have been renamed too.
+    fn suspect_new_columns(&mut self, table: &OriginTable, sent: &[usize], is_postgres: bool) {
+        let Some(last_known) =
+            sent.iter().rposition(|&column| self.signs[column] & (sign::SEEN | sign::GONE) == sign::SEEN)
+        else {
+            return;
+        };
+        for (place, &column) in sent.iter().enumerate() {
+            let Some(history) = table.topic.columns.get(column).filter(|_| self.signs[column] == 0) else { continue };
+            let has_its_default = history.renamed_from.is_some() && history.backfill.is_some();
+            let is_renamed = history.renamed_from.is_some() && !history.may_lack_values;
+            if has_its_default || (is_postgres && place < last_known && !is_renamed) {
+                self.suspect_older_rows(column);
+            }
+        }
+    }
+
+    pub fn suspect_older_rows(&mut self, column: usize) {
+        self.signs.resize(self.signs.len().max(column + 1), 0);
+        self.signs[column] |= sign::DOUBTFUL_IN_OLDER_ROWS;
+        self.has_news = true;
+    }
+
+    pub fn trust_older_rows(&mut self) {
+        for signs in self.signs.iter_mut().filter(|signs| **signs & sign::DOUBTFUL_IN_OLDER_ROWS != 0) {
+            *signs &= !sign::DOUBTFUL_IN_OLDER_ROWS;
+            self.has_news = true;
+        }
+    }
+
+    pub fn warning(&self, table: &OriginTable) -> Option<String> {
+        self.signs.iter().zip(&table.columns).find_map(|(signs, column)| {
+            let what = if signs & sign::DOUBTFUL_IN_OLDER_ROWS != 0 {
+                "may be wrong in older rows, since Debezium did not send their values: have it make a new snapshot"
+            } else if signs & sign::ONLY_IN_SNAPSHOTS != 0 {
+                "has come only in snapshots, and is null in the rows that have changed: put it in Debezium's column.exclude.list \
+                 if it is generated, and have that make a new snapshot"
+            } else {
+                return None;
+            };
+            Some(format!("{}.{} {what}", table.name, column.name))
+        })
+    }
+}
