@@ -6,7 +6,7 @@ import random
 import time
 import zlib
 
-from harness import Cluster, case, happens, outcome
+from harness import Cluster, case, happens, outcome, until
 from kafka import Broker
 from source_kafka import UNAVAILABLE, create
 from source_kafka_order import TOPIC, Followed, sent
@@ -60,6 +60,20 @@ def changes_that_are_put_off_are_taken_when_they_return_after_a_restart():
         it.alter("RESUME")
         it.take(delete, tombstone, sent(3, 0, 3, "c"))
         it.expect_of_a_copy_too((2, "large"), (3, None), (4, None))
+
+
+@case
+def a_copy_does_not_end_before_the_changes_that_it_has_put_off():
+    with Broker() as broker, Cluster() as cluster:
+        it, (delete, tombstone, insert) = Followed(broker, cluster), move(2, 1, 2, (0, 1))
+        it.take(sent(1, 0, 1, "c", note="large"), sent(3, 1, 3, "c"))
+        it.take(delete, tombstone, insert)
+        end = it.position() + 5
+        it.alter("RECOPY TABLE t")
+        until(lambda: it.position() > end)
+        assert not happens(lambda: outcome(it.client, "SELECT id FROM t WHERE id = 3") == [], 3), "a row has gone"
+        broker.send(TOPIC, sent(3, 1, 3, "c"))
+        it.expect((2, "large"), (3, None))
 
 
 @case

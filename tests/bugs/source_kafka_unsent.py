@@ -8,7 +8,7 @@ from harness import Cluster, case, happens, outcome, until
 from kafka import Broker, Connect
 from source_debezium import LARGE_TEXT
 from source_history import RestorableOrigin
-from source_kafka_order import Followed, sent
+from source_kafka_order import TOPIC, Followed, sent
 from sources import Origin, rows, state
 
 SIGNALS = "CREATE TABLE signals (id text PRIMARY KEY, type text, data text)"
@@ -106,14 +106,31 @@ def an_old_row_that_belies_a_default_is_told_of_until_a_snapshot():
         it.mend("id, x")
 
 
-@case
-def a_column_that_is_published_in_place_of_another_does_not_get_its_values():
+def publish_another_column(first_rows):
     published = "PUBLICATION db {} TABLE signals, t (id, {}, z)"
-    with following(f"{TABLE}; CREATE {published.format('FOR', 'a')}") as it:
+    script = f"CREATE TABLE t (id int PRIMARY KEY, a int DEFAULT 1, b int, z int); {first_rows}; CREATE {published.format('FOR', 'a')}"
+    with Origin() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
+        it = Captured(origin, connect, cluster.connect())
+        it.owner.execute(f"{SIGNALS}; {script}")
+        broker.create(TOPIC)
+        it.configure({})
+        begin(it.client, broker)
+        until(lambda: rows(it.owner, "pg_stat_replication WHERE state = 'streaming'"), 120, "the end of the snapshot")
         it.run("SELECT")
         it.owner.execute(f"ALTER {published.format('SET', 'b')}")
         it.run("SELECT")
-        expect_right_or_told(it.client, rows(it.owner, "(SELECT id, b FROM t) v"), "(SELECT id, b FROM t) v", 3)
+        expect_right_or_told(it.client, rows(it.owner, "(SELECT id, b FROM t) v"), "(SELECT id, b FROM t) v", 10)
+
+
+@case
+def a_column_that_is_published_in_place_of_another_does_not_get_its_values():
+    publish_another_column("SELECT")
+
+
+@case
+def a_column_that_is_published_in_place_of_another_does_not_get_its_values_control():
+    """A snapshot has the columns that are not published too."""
+    publish_another_column("INSERT INTO t VALUES (1)")
 
 
 def snapshot(lsn, ids, is_finished=True):

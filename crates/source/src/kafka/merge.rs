@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use tokio::time::Instant;
 
+use super::batches::KafkaRecord;
 use super::partition::PartitionReader;
 use super::stamp::{RecordKind, RecordStamp, is_postgres, sort_key};
 
@@ -63,13 +64,25 @@ impl TopicMerge {
         })
     }
 
+    /// Whether a reader that has nothing may yet get a record from before another's first.
+    pub fn awaits_fetch(&self, readers: &[PartitionReader]) -> bool {
+        self.firsts
+            .iter()
+            .filter_map(|first| readers[first.reader].first())
+            .any(|(record, _)| self.is_past_horizon(record))
+    }
+
+    fn is_past_horizon(&self, record: &KafkaRecord) -> bool {
+        self.horizon.is_some_and(|horizon| horizon < Some(record.arrival.at))
+    }
+
     /// Takes out the reader whose turn it is. Between records that have no common order, Kafka's times decide.
     pub fn pop(&mut self, readers: &[PartitionReader], is_held_up: impl Fn(usize) -> bool) -> Option<usize> {
         let first_from = |group| self.firsts.range(FirstRecord { group, ..FirstRecord::default() }..).next();
         let earliest = std::iter::successors(first_from(0), |last| first_from(last.group + 1));
         let next = *earliest.filter(|it| !is_held_up(it.reader)).min_by_key(|it| (it.unix_millis, it.group == 0))?;
         let (record, RecordStamp { version, .. }) = readers[next.reader].first()?;
-        if self.horizon.is_some_and(|horizon| horizon < Some(record.arrival.at)) {
+        if self.is_past_horizon(record) {
             return None;
         }
         self.firsts.remove(&next);

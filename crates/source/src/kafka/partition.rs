@@ -22,7 +22,7 @@ use super::batches::{KafkaBatch, KafkaRecord, RecordArrival};
 use super::cluster::Compaction;
 use super::connection::check;
 use super::position::{PartitionPosition, PutOffChanges};
-use super::stamp::{RecordKind, RecordStamp};
+use super::stamp::{RecordKind, RecordStamp, sort_key};
 use crate::run::cannot_follow;
 
 /// When a fetch was sent.
@@ -289,8 +289,18 @@ impl PartitionReader {
     }
 
     pub fn put_off(&mut self, log: u32, offsets: Range<i64>) {
-        self.taken.put_off = PutOffChanges { log, from: offsets.start, until: offsets.end };
+        let latest = if self.taken.put_off.log == log { self.taken.put_off.latest } else { [0; 3] };
+        self.taken.put_off = PutOffChanges { log, from: offsets.start, until: offsets.end, latest };
         self.fetched.put_off = self.taken.put_off;
+    }
+
+    /// Moves past the next record, which is a tombstone or is put off.
+    pub fn pass_over(&mut self) {
+        if let Some(stamp) = self.stamp.filter(|stamp| stamp.kind != RecordKind::Tombstone) {
+            self.taken.put_off.latest = self.taken.put_off.latest.max(sort_key(&stamp.version));
+            self.fetched.put_off = self.taken.put_off;
+        }
+        self.advance();
     }
 
     /// Whether another record does this one's work.
@@ -301,7 +311,7 @@ impl PartitionReader {
         if stamp.kind == RecordKind::Tombstone {
             return has_positions && offset >= self.taken.holes_until && !self.is_skipped(offset - 1, offset - 1);
         }
-        let PutOffChanges { log, from, until } = self.taken.put_off;
+        let PutOffChanges { log, from, until, .. } = self.taken.put_off;
         (from..until).contains(&offset) && stamp.version.log == log && !stamp.version.is_snapshot
     }
 

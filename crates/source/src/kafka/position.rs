@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use silt_core::{TableId, UnixMillis};
 
-const PARTS: [&str; 11] = [
+const PARTS: [&str; 14] = [
     "",
     " epoch",
     " witness offset",
@@ -16,6 +16,9 @@ const PARTS: [&str; 11] = [
     " put off log",
     " put off from",
     " put off until",
+    " put off position",
+    " put off micros",
+    " put off step",
 ];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -42,6 +45,8 @@ pub(super) struct PutOffChanges {
     pub log: u32,
     pub from: i64,
     pub until: i64,
+    /// The [`sort_key`](super::stamp::sort_key) of the latest that has been passed, here or before.
+    pub latest: [u64; 3],
 }
 
 impl PartitionPosition {
@@ -76,6 +81,7 @@ impl PartitionPosition {
             log,
             from,
             until,
+            latest @ ..,
         ] = names.each_ref().map(|name| stored.remove(name).unwrap_or(0));
         (offset > 0).then(|| Self {
             next_offset: (offset - 1) as i64,
@@ -85,12 +91,13 @@ impl PartitionPosition {
             whole_at: UnixMillis(whole_at),
             thinned_until: thinned_until as i64,
             holes_until: holes_until.max(thinned_until) as i64,
-            put_off: PutOffChanges { log: log as u32, from: from as i64, until: until as i64 },
+            put_off: PutOffChanges { log: log as u32, from: from as i64, until: until as i64, latest },
         })
     }
 
     pub fn stored(self) -> [u64; PARTS.len()] {
         let epoch = (i64::from(self.leader_epoch.max(-1)) + 1) as u64;
+        let [position, micros, step] = self.put_off.latest;
         let (witness_offset, witness) = self.witness.unwrap_or_default();
         [
             self.next_offset as u64 + 1,
@@ -104,6 +111,9 @@ impl PartitionPosition {
             self.put_off.log.into(),
             self.put_off.from as u64,
             self.put_off.until as u64,
+            position,
+            micros,
+            step,
         ]
     }
 }

@@ -19,8 +19,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use silt_core::catalog::ChangeVersion;
 use silt_core::{Result, TableId};
 
+use super::position::PutOffChanges;
 use super::stamp::{
-    RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres, precedes,
+    RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres, precedes, sort_key,
 };
 use crate::run::cannot_follow;
 
@@ -385,6 +386,16 @@ impl TakenChanges {
     /// If so, the table may already have what this change does.
     pub fn has_snapshot_after(&self, version: &ChangeVersion) -> bool {
         self.marks_of(SNAPSHOTS).any(|snapshot| precedes(version, snapshot))
+    }
+
+    /// Whether Connect has got as far again, or its database has gone on in another log.
+    pub fn has_made_up_for(&self, put_off: &PutOffChanges) -> bool {
+        let [_, micros, _] = put_off.latest;
+        let is_as_far = |mark: &Mark| match mark.version.log == put_off.log {
+            true => sort_key(&mark.version) >= put_off.latest,
+            false => mark.latest_micros > micros,
+        };
+        put_off.log == 0 || self.marks.range((TRUNCATES, 0)..).any(|(_, mark)| is_as_far(mark))
     }
 
     pub fn has_positions(&self) -> bool {

@@ -113,11 +113,12 @@ impl TopicRewinds {
     }
 
     /// Puts off the changes that stand before a rewind to that of reader `own`, or to an earlier one. Returns whether there were any.
-    /// Its own change goes only when no other does, since it holds up the later ones.
-    pub fn uncover(&self, readers: &mut [PartitionReader], own: usize) -> bool {
+    /// Only a reader whose first change was sent before that time moves, and `own` only if no other does: it holds up later changes.
+    pub fn uncover(&self, readers: &mut [PartitionReader], own: usize, sent_before_micros: u64) -> bool {
         let Some(wanted) = readers[own].stamp.map(|stamp| stamp.version) else { return false };
         let mut put_off = |at: usize| {
-            let (first, stamp) = readers[at].first()?;
+            let (first, stamp) =
+                readers[at].first().filter(|(_, stamp)| stamp.version.sent_at_micros < sent_before_micros)?;
             compare(&stamp.version, &wanted).filter(|order| order.is_ge() && !stamp.version.is_snapshot)?;
             let mut ahead = self.partitions[at].rewinds.range(first.offset + 1..);
             let (&end, _) = ahead.find(|(_, version)| compare(version, &wanted).is_some_and(Ordering::is_le))?;

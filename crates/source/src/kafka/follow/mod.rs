@@ -207,7 +207,8 @@ impl<'a> TopicFollower<'a> {
     async fn report(&mut self) -> Result<()> {
         let source = &self.applier.run.source;
         let is_in = |reader: &PartitionReader| {
-            reader.taken.next_offset >= reader.backlog_end
+            (reader.taken.next_offset >= reader.backlog_end
+                && self.topics[reader.place].taken.has_made_up_for(&reader.taken.put_off))
                 || source.tables[reader.place].state == MirrorState::Following
         };
         if source.needs_copy() && self.readers.iter().all(is_in) {
@@ -285,7 +286,7 @@ impl<'a> TopicFollower<'a> {
         let verdict = self.topics[place].taken.judge(number, &stamp)?;
         if verdict == RecordVerdict::New && reason == TurnReason::SentLate {
             let arrived_at = self.readers[index].first().map(|(record, _)| record.arrival.at);
-            if self.uncover(index, |at| Some(at.instant) > arrived_at).boxed().await? {
+            if self.uncover(index, stamp.version.sent_at_micros, |at| Some(at.instant) > arrived_at).boxed().await? {
                 self.readers[index].tried = tried;
                 self.suspect = None;
                 return Ok(Turn::Uncovered);

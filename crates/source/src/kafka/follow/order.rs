@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::{FollowedTopic, FollowerEnding, TopicFollower, Turn};
 use crate::kafka::merge::TopicMerge;
 use crate::kafka::partition::{FetchTime, PartitionReader};
+use crate::kafka::repeats::RecordVerdict;
 use crate::kafka::stamp::is_postgres;
 
 /// While a half waits, the topic is searched for [rewinds](crate::kafka::rewinds) so often.
@@ -46,8 +47,9 @@ impl TopicFollower<'_> {
                         turn => (index, turn),
                     }
                 }
+                None if merge.awaits_fetch(&self.readers) => return Ok(None),
                 None if let Some(index) = self.waiting.earliest_if_older(topic.clone(), SEARCH_INTERVAL) => {
-                    if !self.uncover(index, |at| at.instant.elapsed() < SEARCH_INTERVAL).boxed().await? {
+                    if !self.uncover(index, u64::MAX, |at| at.instant.elapsed() < SEARCH_INTERVAL).boxed().await? {
                         return Ok(None);
                     }
                     (index, Turn::Uncovered)
@@ -106,15 +108,24 @@ impl TopicFollower<'_> {
             if !follows_delete && !reader.passes_over(record.offset, stamp, topic.has_positions) {
                 return Ok(());
             }
-            reader.advance();
+            reader.pass_over();
         }
+    }
+
+    /// A half that waits may have been overtaken by a repeat of itself.
+    fn is_new_in_postgres(&self, index: usize) -> bool {
+        let PartitionReader { place, number, stamp, .. } = self.readers[index];
+        stamp.is_some_and(|stamp| {
+            is_postgres(&stamp.version)
+                && matches!(self.topics[place].taken.judge(number, &stamp), Ok(RecordVerdict::New))
+        })
     }
 
     /// Writes a half alone, once it is known that the other is not behind one of the records that have got past it.
     async fn forsake(&mut self, index: usize) -> Result<Turn> {
         let place = self.readers[index].place;
         let topic = self.topics[place].readers.clone();
-        if self.readers[index].stamp.is_some_and(|stamp| is_postgres(&stamp.version)) {
+        if self.is_new_in_postgres(index) {
             let firsts = self.readers[topic.clone()].iter().filter_map(PartitionReader::first);
             let arrived_at = firsts.clone().map(|(record, _)| record.arrival.at).max().unwrap_or_else(Instant::now);
             let sent_at_millis = firsts.map(|(record, _)| record.unix_millis.max(0) as u64).max().unwrap_or(0);
@@ -122,7 +133,7 @@ impl TopicFollower<'_> {
                 at.instant > arrived_at + DELIVERY_SKEW
                     || at.unix_millis.0 > sent_at_millis + DELIVERY_SKEW.as_millis() as u64
             };
-            if self.uncover(index, |at| is_final(at) || at.instant.elapsed() < SEARCH_INTERVAL).await? {
+            if self.uncover(index, u64::MAX, |at| is_final(at) || at.instant.elapsed() < SEARCH_INTERVAL).await? {
                 return Ok(Turn::Uncovered);
             }
             if !self.topics[place].rewinds.searched_at(&self.readers[topic]).is_some_and(is_final) {
@@ -133,7 +144,15 @@ impl TopicFollower<'_> {
     }
 
     /// Whether changes have been put off for the sake of the reader's next one. It searches unless the last search `serves`.
-    pub(super) async fn uncover(&mut self, index: usize, serves: impl Fn(FetchTime) -> bool) -> Result<bool> {
+    pub(super) async fn uncover(
+        &mut self,
+        index: usize,
+        sent_before_micros: u64,
+        serves: impl Fn(FetchTime) -> bool,
+    ) -> Result<bool> {
+        if !self.is_new_in_postgres(index) {
+            return Ok(false);
+        }
         let place = self.readers[index].place;
         let FollowedTopic { records, rewinds, readers: topic, .. } = &mut self.topics[place];
         let readers = &mut self.readers[topic.clone()];
@@ -141,6 +160,6 @@ impl TopicFollower<'_> {
             let run = &*self.applier.run;
             rewinds.search(&mut self.cluster, &run.source.tables[place].origin, records, readers, run.now()).await?;
         }
-        Ok(rewinds.uncover(readers, index - topic.start))
+        Ok(rewinds.uncover(readers, index - topic.start, sent_before_micros))
     }
 }
