@@ -34,5 +34,5 @@ arrived. A producer can still deliver an earlier change later than that. If its 
 | After lost records, the advised remedy reads old records and then the snapshot | True by reading: a snapshot has no deletes, and a filtered one looks like a whole one. Every error now says to delete the topic's records first. |
 | `may_be_repeat` compares positions out of commit order | I-8. |
 | Large values of rarer types | A-250. |
-| A column that is dropped and added again keeps its old values | Not fixed, and not run. With no record between the two, nothing shows it. With one, it looks like a rename and its undoing. The manual asks for a snapshot. |
+| A column that is dropped and added again keeps its old values | Y-52, if a record lies between the two. Otherwise nothing shows it, and the manual asks for a snapshot. |
 | Debezium's crash case stopped on a busy machine | Y-20. |

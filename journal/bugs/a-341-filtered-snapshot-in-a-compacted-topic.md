@@ -6,8 +6,9 @@
 
 **Cause.** Compaction had removed the first snapshot's last record, so the second passed for a new try at an unfinished one.
 
-**Fix.** That conclusion is drawn only if no record of the topic can have been missed.
+**Fix.** That conclusion is drawn only if no record has been missed: the offsets have had no hole, and nothing is skipped. A first version went by the topic's
+`cleanup.policy`, and so kept the rows that were deleted between two tries even when the source had read everything.
 
 **Test.** The cases of A-341 in `tests/bugs/cases.txt`.
 
-**Cost.** In a compacted or trimmed topic, or after a `SKIP`, rows that are deleted between two tries at the first snapshot stay, as they did in `1cfe6aed`. Noting real holes in the offsets would narrow that.
+**Cost.** After a real hole those rows stay, and `error` says so. That is [Y-53](y-53-what-a-topic-cannot-show.md).

@@ -6,6 +6,12 @@
 
 **Cause.** A new name amid old ones is taken for the proof of a rename.
 
-**Still open.**
+**Fix.** Debezium's list of columns changes only when its task starts, and the header `__debezium.context.runId` is new at each start. So the values are copied only
+if the record before has the same one. Otherwise older rows get nulls, and `error` says so.
+
+Never copying would be simpler, but then an update after the rename of any column with large values would stop the source.
+
+**Cost.** That does happen if Connect restarts between the two records, if Kafka has removed the first, or if Debezium sends no such header.
+A publication's own list of columns can change with no restart, which is [Y-56](y-53-what-a-topic-cannot-show.md).
 
 **Test.** The cases of A-346 in `tests/bugs/cases.txt`.

@@ -16,6 +16,7 @@ retries and moves then spoiled 17 topics of 30, partly by [Y-50](y-50-stray-tomb
 **Fix.** [`rewinds.rs`](../../crates/source/src/kafka/rewinds.rs) searches ahead for the places where a partition goes back. Whatever stands before one comes again, so it is
 passed until then. That is done when a half has waited, before one is written alone, and before a change that was sent after a later one.
 The passed range is committed with the offsets, so that a restart does not count it as written.
+A first version let a copy end before those changes had returned, and with seed 23 the random test saw a row go back. A copy now waits for them.
 
 | other option | why not |
 |---|---|
@@ -23,7 +24,7 @@ The passed range is committed with the offsets, so that a restart does not count
 | Write a lone create by the old key in its header | The old key's last large value may be among the buried changes. |
 | Write buried changes out of turn | After a restart, nothing would show that they had been written. |
 
-**Test.** The cases of Y-41 in `tests/bugs/cases.txt`. Three of them are exact, and one is the simulation.
+**Test.** The cases of Y-41 in `tests/bugs/cases.txt`. Four of them are exact, and one is the simulation.
 
 **Cost.** After a crash of Connect, up to 200,000 records of each partition are read twice. A half that is truly alone waits 2 s more.
 A change that lies over 100,000 records deep may not be found, and then the old behaviour remains.
