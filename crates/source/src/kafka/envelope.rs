@@ -83,7 +83,7 @@ pub(super) struct TopicReader {
     values: Vec<SpelledValue>,
     /// Those of the last change's schema, by their places in the table.
     pub sent_columns: Arc<[usize]>,
-    /// It is looked up only when a column has taken the place of another.
+    /// It is looked up only when the table has gained a column.
     pub forerunner: Option<Forerunner>,
 }
 

@@ -25,6 +25,8 @@ const MIN_SHARE_BYTES: usize = 32 << 10;
 /// A source keeps one recent key for so many of the bytes that it may gather.
 const BYTES_PER_RECENT_KEY: usize = 40;
 const MIN_RECENT_KEYS: usize = 400;
+/// Compaction may have removed most of their records.
+const SAMPLED_OFFSETS: i64 = 200;
 
 /// What a table has learned from the records that it has taken.
 pub(super) struct TopicMemory {
@@ -82,19 +84,41 @@ async fn check_witnesses(cluster: &mut KafkaCluster, table: &OriginTable, reader
     outcome
 }
 
-/// A release before data version 17 did not note which types a user had chosen. The last records that it took tell that.
+/// A release before data version 17 did not note which types a user had chosen. The first and last records that it took tell that.
 async fn learn_types(run: &mut SourceRun, cluster: &mut KafkaCluster, readers: &[PartitionReader]) -> Result<()> {
     let place = readers[0].place;
     let known = run.source.tables[place].origin.clone();
     let mut learned = OriginTable::clone(&known);
-    let learn = |_, record: &KafkaRecord| {
+    let mut learn = |_, record: &KafkaRecord| {
         if let Some(declared) = DeclaredColumn::of_record(record) {
             shapes::note_types(&mut learned, &declared);
         }
         ControlFlow::Continue(())
     };
-    samples::visit(cluster, &known, samples::tails(readers, 4), learn).await?;
+    let earliest = cluster.offsets_at(&known.topic.name, EARLIEST).await?;
+    let heads = readers.iter().map(|it| {
+        let first = earliest[&it.number];
+        samples::RecordRange::new(it.number, first..it.taken.next_offset.min(first + SAMPLED_OFFSETS))
+    });
+    samples::visit(cluster, &known, heads.collect(), &mut learn).await?;
+    samples::visit(cluster, &known, samples::tails(readers, SAMPLED_OFFSETS), learn).await?;
     if learned == *known { Ok(()) } else { redescribe(run, place, |origin| *origin = learned, []).await }
+}
+
+/// Nor did it note when it had read all. But whatever it has not read was written after the records that it has.
+async fn learn_times(
+    cluster: &mut KafkaCluster,
+    table: &OriginTable,
+    readers: &mut [PartitionReader],
+    now: UnixMillis,
+) -> Result<()> {
+    let tails = samples::tails(readers, SAMPLED_OFFSETS);
+    let learn = |at: usize, record: &KafkaRecord| {
+        let whole_at = &mut readers[at].fetched.whole_at;
+        *whole_at = now.min(UnixMillis(record.unix_millis.max(0) as u64)).max(*whole_at);
+        ControlFlow::Continue(())
+    };
+    samples::visit(cluster, table, tails, learn).await
 }
 
 /// Returns a reader for each partition, at its committed position, and what each table has taken.
@@ -150,13 +174,16 @@ pub(super) async fn readers(
                 (earliest.len() > 1).then(|| (run.node.gathered_bytes() / all_partitions).max(MIN_SHARE_BYTES));
             readers.push(reader);
         }
-        let own = &readers[first_reader..];
+        let own = &mut readers[first_reader..];
         let has_passed_records = is_begun && own.iter().any(|reader| reader.committed.next_offset > 0);
         if has_passed_records {
             check_witnesses(cluster, &table.origin, own).await?;
         }
         if has_passed_records && topic.columns.is_empty() && own.iter().all(|it| it.committed.witness.is_none()) {
             learn_types(run, cluster, own).await?;
+        }
+        if has_passed_records && own.iter().any(|it| it.committed.whole_at == UnixMillis(0)) {
+            learn_times(cluster, &table.origin, own, run.now()).await?;
         }
         let recent_keys = (run.node.gathered_bytes() / BYTES_PER_RECENT_KEY / source.tables.len()).max(MIN_RECENT_KEYS);
         let facts = TopicFacts {

@@ -4,6 +4,7 @@
 //! in a type that holds the values of them all.
 
 use std::cmp::Ordering;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use silt_core::catalog::{ChangeVersion, OriginColumn, OriginTable, TopicColumn};
@@ -173,12 +174,18 @@ pub(super) fn note_types(table: &mut OriginTable, declared: &[DeclaredColumn]) {
 
 /// A copy finds out for itself which rows are older than a column, unless it knows their value.
 pub(super) fn begin_copy(table: &mut OriginTable) {
+    note_types(table, &[]);
     for history in table.topic.columns.iter_mut().filter(|it| !it.has_older_rows || it.backfill.is_none()) {
         *history = TopicColumn {
             follows_type: history.follows_type,
             renamed_from: history.renamed_from,
             ..TopicColumn::default()
         };
+    }
+    // A release before data version 17 noted no position, and gave a renamed column its default. So the copy must look again.
+    for history in table.topic.columns.iter_mut().filter(|it| it.added_by.is_some_and(|first| first.log == 0)) {
+        history.added_by = None;
+        history.has_older_rows = false;
     }
     // Each is there again from the first record that has it.
     table.topic.columns.iter_mut().for_each(|history| history.is_gone = history.added_by.is_some());
@@ -201,8 +208,18 @@ fn predecessor(
     version: &ChangeVersion,
     forerunner: Option<&Forerunner>,
 ) -> Option<(usize, Succession)> {
-    let live = table.columns.iter().zip(&table.topic.columns).enumerate();
-    let live = Vec::from_iter(live.filter(|(_, (_, history))| history.added_by.is_some() && !history.is_gone));
+    // A release before data version 17 did not note which columns the records had.
+    let mut live = Vec::from_iter(table.columns.iter().zip(&table.topic.columns).enumerate());
+    live.retain(|(_, (_, history))| !history.is_gone && (history.added_by.is_some() || !history.has_older_rows));
+    // A column that has been renamed is last in the table, so a record tells the order better.
+    if let Some(Forerunner { columns: former, .. }) = forerunner
+        && !former.is_empty()
+        && former.iter().all(|it| it.name != declared[at].name)
+    {
+        let places = HashMap::<_, _>::from_iter(former.iter().map(|it| &it.name).zip(0..));
+        live.retain(|(_, (column, _))| places.contains_key(&column.name));
+        live.sort_by_key(|(_, (column, _))| places[&column.name]);
+    }
     let place_of = |sent: &DeclaredColumn| live.iter().position(|(_, (column, _))| column.name == sent.name);
     let after_neighbor = (0..at).rev().find_map(|earlier| Some(place_of(&declared[earlier])? + at - earlier));
     let &(old, (column, _)) = live.get(after_neighbor.unwrap_or(at))?;
@@ -245,6 +262,7 @@ pub(super) fn grown(
         add_column(&mut table, &new.name, new.ty, None, None);
     }
     note_types(&mut table, declared);
+    table.topic.columns[known.columns.len()..].iter_mut().for_each(|history| history.has_older_rows = true);
     let before = table.clone();
     let last_live = last_live(&before, declared);
     for (at, (column, history)) in table.columns.iter_mut().zip(&mut table.topic.columns).enumerate() {
@@ -253,9 +271,11 @@ pub(super) fn grown(
         match (history.added_by, sent) {
             (None, None) => history.has_older_rows = true,
             (None, Some(sent)) => {
-                history.has_older_rows |= at >= known.columns.len();
                 history.added_by = Some(*version);
-                let replaced = sent_at.and_then(|at| predecessor(&before, declared, at, version, forerunner));
+                let known_backfill = history.backfill.take();
+                let replaced = sent_at
+                    .filter(|_| history.has_older_rows)
+                    .and_then(|at| predecessor(&before, declared, at, version, forerunner));
                 let replaced = replaced.or(history.renamed_from.map(|old| (old, Succession::Unknown)));
                 history.renamed_from = replaced.map(|(old, _)| old);
                 if let Some((_, succession @ (Succession::Renamed | Succession::Unknown))) = replaced {
@@ -266,9 +286,9 @@ pub(super) fn grown(
                     // It was there before Debezium began to send it, so its default says nothing of older rows.
                     backfills[at] = None;
                 } else {
-                    history.backfill.clone_from(&sent.default);
-                    history.needs_fill = history.has_older_rows && sent.default != backfills[at];
-                    history.may_lack_values = history.has_older_rows && sent.is_required && sent.default.is_none();
+                    history.backfill = known_backfill.or_else(|| sent.default.clone());
+                    history.needs_fill = history.has_older_rows && history.backfill != backfills[at];
+                    history.may_lack_values = history.has_older_rows && sent.is_required && history.backfill.is_none();
                 }
             }
             (Some(first), Some(_)) if first == *version => history.is_gone = false,
@@ -318,5 +338,63 @@ fn holder(held: ColumnType, sent: ColumnType) -> Option<ColumnType> {
         (_, Text) | (Date, Timestamp) | (Time, Interval) => Some(sent),
         _ if held.widens_to(sent) => Some(sent),
         _ => (is_number(held) && is_number(sent)).then_some(AnyNumeric),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_core::catalog::TopicBackfill;
+
+    use super::*;
+
+    /// As `1cfe6aed` leaves it, if the columns from `first_added` on were added with a default.
+    fn released(names: &str, first_added: usize) -> OriginTable {
+        let mut table = OriginTable::default();
+        names.split(' ').for_each(|name| add_column(&mut table, name, ColumnType::Int, None, None));
+        let backfill = |column| TopicBackfill { column, text: "7".into(), added_by_micros: Some(5) };
+        table.topic.backfills = (first_added..table.columns.len()).map(backfill).collect();
+        table
+    }
+
+    fn declared(names: &str) -> Vec<DeclaredColumn> {
+        let schema = |name| ConnectSchema::read(&format!(r#"{{"type": "int32", "field": "{name}", "default": 7}}"#));
+        names.split_whitespace().map(|name| DeclaredColumn::new(schema(name).unwrap().unwrap())).collect()
+    }
+
+    fn after(table: &OriginTable, former: &str, sent: &str) -> OriginTable {
+        let forerunner = Forerunner { columns: declared(former), is_of_same_task_run: true };
+        let version = ChangeVersion { log: 1, changed_at_micros: 9, ..ChangeVersion::default() };
+        grown(table, &declared(sent), false, &version, Some(&forerunner)).unwrap().unwrap().table
+    }
+
+    #[test]
+    fn an_upgrade_takes_no_old_column_for_a_renamed_one() {
+        for former in ["id n e", ""] {
+            let columns = after(&released("id n c d e", 2), former, "id n e").topic.columns;
+            assert!(columns.iter().all(|it| it.renamed_from.is_none() && !it.needs_fill && !it.may_lack_values));
+        }
+    }
+
+    #[test]
+    fn a_rename_in_the_first_record_after_an_upgrade_is_seen() {
+        for (former, is_proved) in [("id n z", true), ("", false)] {
+            let new = &after(&released("id n z", 3), former, "id m z").topic.columns[3];
+            assert_eq!((new.renamed_from, new.needs_fill, new.may_lack_values), (Some(1), is_proved, !is_proved));
+        }
+    }
+
+    #[test]
+    fn a_copy_finds_a_rename_that_the_release_missed() {
+        let mut table = released("id n z m", 3);
+        begin_copy(&mut table);
+        let new = &after(&after(&table, "", "id n z"), "id n z", "id m z").topic.columns[3];
+        assert_eq!((new.renamed_from, new.needs_fill, &new.backfill), (Some(1), true, &None));
+    }
+
+    #[test]
+    fn a_column_is_renamed_twice() {
+        let table = after(&after(&released("id a z", 3), "", "id a z"), "id a z", "id b z");
+        let new = &after(&table, "id b z", "id c z").topic.columns[4];
+        assert_eq!((new.renamed_from, new.needs_fill), (Some(3), true));
     }
 }

@@ -463,8 +463,8 @@ impl<'a> TopicFollower<'a> {
 
     async fn grow(&mut self, index: usize, found: FoundTable) -> Result<Turn> {
         let place = self.readers[index].place;
-        let has_successor = found.table.topic.columns.iter().any(|column| column.renamed_from.is_some());
-        if has_successor && self.topics[place].records.forerunner.is_none() {
+        let has_new_column = found.table.topic.columns.iter().any(|it| it.has_older_rows && it.added_by.is_some());
+        if has_new_column && self.topics[place].records.forerunner.is_none() {
             self.topics[place].records.forerunner = Some(self.find_forerunner(index).await?);
             return Ok(Turn::Done);
         }
