@@ -14,6 +14,7 @@ use silt_core::{Error, Result};
 use super::sasl::ScramLogin;
 use crate::address::OriginAddress;
 use crate::socket::{MAX_MESSAGE_BYTES, OriginSocket, broken};
+use crate::tls::UNVERIFIED;
 
 /// Any of Kafka's errors may pass, as a leader is elected or a right is granted.
 pub(super) fn check(code: i16) -> Result<()> {
@@ -56,9 +57,7 @@ impl BrokerConnection {
             None if self.socket.is_encrypted() && address.tls.verifies_server() => {
                 self.authenticate(format!("\0{user}\0{password}")).await.map(drop)
             }
-            None => Err(broken(
-                "a plain password is sent only to a verified server: give the URL sslmode=verify-full and sslrootcert",
-            )),
+            None => Err(broken(UNVERIFIED)),
         }
     }
 
