@@ -142,6 +142,8 @@ impl StoreCheck {
         if self.role != Role::Log {
             return Ok(());
         }
+        // The check is a put, which the wrong store must not get.
+        self.has_passed.wait().await;
         loop {
             match silt_log::check_store_features(&self.store).await {
                 Err(error) if error.is_retry() || error.kind == ErrorKind::Corrupt => sleep(ASKING_PAUSE).await,

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 use std::{fmt, fs};
 
@@ -44,6 +44,8 @@ pub(crate) struct FolderStore {
     root: Root,
     files: LocalFileSystem,
     unsynced: Arc<Unsynced>,
+    /// Abandoned drafts go with the first put. Until then this may be the wrong store, in which nothing is to change.
+    sweep: Arc<Once>,
 }
 
 #[derive(Clone, Debug)]
@@ -91,20 +93,24 @@ impl FolderStore {
     pub fn open(root: &std::path::Path) -> io::Result<Self> {
         silt_host::disk::Folder::open(root)?;
         let root = Root::open(root)?;
-        for entry in fs::read_dir(&root.path)?.flatten() {
-            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && is_abandoned(&entry) {
-                fs::remove_file(entry.path()).ok();
-            }
-        }
         Ok(Self {
             files: LocalFileSystem::new_with_prefix(&root.path)?.with_automatic_cleanup(true),
             root,
             unsynced: Arc::default(),
+            sweep: Arc::new(Once::new()),
         })
     }
 
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
         Err(Error::NotImplemented { operation: operation.into(), implementer: self.to_string() })
+    }
+}
+
+fn remove_abandoned_drafts(root: &std::path::Path) {
+    for entry in fs::read_dir(root).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && is_abandoned(&entry) {
+            fs::remove_file(entry.path()).ok();
+        }
     }
 }
 
@@ -154,10 +160,11 @@ impl ObjectStore for FolderStore {
         if options.mode != PutMode::Create {
             return self.unsupported("overwriting");
         }
-        let (root, unsynced) = (self.root.clone(), self.unsynced.clone());
+        let (root, unsynced, sweep) = (self.root.clone(), self.unsynced.clone(), self.sweep.clone());
         let target = self.files.path_to_filesystem(location)?;
         let put = move || {
             root.check_mounted()?;
+            sweep.call_once(|| remove_abandoned_drafts(&root.path));
             let created = create(&root.path, &target, &payload, &unsynced)?;
             root.check_mounted().map(|()| created)
         };
@@ -208,14 +215,16 @@ impl fmt::Display for FolderStore {
 mod tests {
     use super::*;
 
-    #[test]
-    fn opening_removes_the_drafts_of_dead_writers_only() {
+    #[tokio::test]
+    async fn the_first_put_removes_the_drafts_of_dead_writers_only() {
         let root = tempfile::tempdir().unwrap();
         let [dead, live] = ["draft#1", "draft#2"].map(|name| root.path().join(name));
         [&dead, &live].into_iter().for_each(|draft| fs::write(draft, "rows").unwrap());
         let writer = fs::File::open(&live).unwrap();
         writer.lock().unwrap();
-        FolderStore::open(root.path()).unwrap();
+        let store = FolderStore::open(root.path()).unwrap();
+        assert!(dead.exists());
+        store.put_opts(&"name".into(), "x".into(), PutMode::Create.into()).await.unwrap();
         assert!(!dead.exists() && live.exists());
     }
 
