@@ -149,7 +149,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-123: A load takes part of a cancelled export once a rival has released its claim](bugs/a-123-a-rival-releases-the-claim.md)
 - [A-124: A `REPEATABLE READ` query of a table that is newer than its snapshot gets `42P01` (open)](bugs/a-124-a-table-newer-than-the-snapshot.md)
 - [A-125: A benchmark that refuses a running cluster has already resized it](bugs/a-125-a-refused-benchmark-resizes.md)
-- [A-200: A worker on a copy of the store makes other nodes call a file lost (open)](bugs/a-200-a-worker-on-a-copy.md)
+- [A-200: A worker on a copy of the store makes other nodes call a file lost](bugs/a-200-a-worker-on-a-copy.md)
 - [A-201: Old marks stay after the leader has been on a copy](bugs/a-201-old-marks-stay.md)
 - [A-202: A stranger's table of the same name opens a dropped table's past](bugs/a-202-a-strangers-table-opens-the-past.md)
 - [A-204: A commit to a lost temporary table gets 42P01](bugs/a-204-a-lost-temporary-table.md)
@@ -327,6 +327,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-265: Many Kafka shards with large batches took a node past its memory](bugs/a-265-unpacked-batches-fill-a-node.md)
 - [A-266: A `RECOPY` never ended while another table was often truncated](bugs/a-266-truncates-restart-a-copy.md)
 - [A-270: After tablets have moved, a restart loses the tables that were then dropped](bugs/a-270-a-restart-after-a-move-ends-an-undo.md)
+- [A-271: A copy of the bucket that was cut short becomes the store](bugs/a-271-a-copy-cut-short.md)
 - [A-272: A moved store is taken for whole although it lacks a snapshot's files](bugs/a-272-a-move-without-the-past.md)
 - [A-273: After an interrupted shrink, the delta nodes cannot grow while one is down](bugs/a-273-growth-waits-for-a-draining-node.md)
 - [A-274: At an election, a namesake displaces a live node](bugs/a-274-a-namesake-wins-an-election.md)
@@ -694,6 +695,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Q-126: Two spellings of one column are one key of grouping sets](bugs/q-126-two-spellings-of-a-rolled-up-key.md)
 - [R-1: A batch's runs share one `statement_timeout`](bugs/r-1-one-timeout-for-a-batch.md)
 - [R-2: A busy cluster takes an old copy for its store](bugs/r-2-a-stray-mark.md)
+- [R-3: A node deletes a file in a folder that is not its store](bugs/r-3-a-wrong-folder-is-swept.md)
+- [R-4: A new cluster is refused the ports of one that was just stopped](bugs/r-4-a-port-outlasts-its-node.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)

@@ -119,6 +119,7 @@ def removing_the_line_consents_to_a_copy_that_lacks_an_object():
         for name in cluster.objects("copy"):
             if name.startswith("line/"):
                 cluster.s3.delete_object(Bucket="copy", Key=name)
+        cluster.s3.put_object(Bucket="copy", Key="line/incomplete", Body=b"")
         for node in cluster.nodes:
             node.start()
         until(lambda: attempt(cluster, "DROP TABLE IF EXISTS t") == [])

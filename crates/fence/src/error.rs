@@ -95,6 +95,12 @@ pub enum Doubt {
     Opposed { me: NodeName, by: BTreeSet<NodeName> },
     #[error("no {} node has seen what {me} has put in the object store", .role.as_str())]
     Unwitnessed { me: NodeName, role: Role },
+    #[error(
+        "the object store of {me} lacks {name}, which that of {by} has. Give every node the same --store and endpoint"
+    )]
+    FoundElsewhere { me: NodeName, name: ObjectName, by: NodeName },
+    #[error("this node's object store lacks {0}, and no other node could look for it")]
+    UnconfirmedLoss(ObjectName),
 }
 
 /// Of the errors of the store and of the log, only "unsupported" is final: the store has no conditional puts, or holds an object of

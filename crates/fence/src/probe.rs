@@ -26,6 +26,10 @@ use crate::witness::{self, Hearing, LookFor, SECOND_LOOK_AFTER};
 /// How long a node that may be a writer is waited for, before the others decide without it.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// An operator puts this object in the place of the line, to go on with a store that is not whole. It sorts after every mark, so
+/// a copy that was cut short before those lacks it too.
+pub(crate) const CONSENT: &str = "line/incomplete";
+
 /// Asks a log node to show that it can write to the store.
 #[derive(Serialize, Deserialize)]
 pub struct PutProbe;
@@ -63,23 +67,25 @@ pub(crate) struct Newcomer<'a> {
 impl Newcomer<'_> {
     /// Succeeds if the other nodes have the same store as this one.
     pub async fn check_shared(&self) -> FenceResult<()> {
-        let Self { host, store, catalog, line, .. } = *self;
+        let Self { host, store, catalog, .. } = *self;
+        let original = self.original().await?;
+        let has_moved = original.is_some();
         let name = put(host, store, catalog.epoch).await?;
         let request = LookFor(vec![name.clone()]);
-        let mut verdict = self.poll(&request).await;
+        let mut verdict = self.poll(&request, has_moved).await;
         if let Err(FenceError::WrongStore(_)) = verdict {
             sleep(SECOND_LOOK_AFTER).await;
-            verdict = self.poll(&request).await;
+            verdict = self.poll(&request, has_moved).await;
         }
         if verdict.is_err() && store.get_if_present(&name).await?.is_none() {
             verdict = Err(Error::retry("the probe was collected before the other nodes had looked for it").into());
         }
         store.delete(&[name]).await.ok();
         if verdict? == Grounds::IfWhole
-            && let Err(lack) = check_whole(store, catalog, line.former_address(store).is_some()).await
+            && let Err(lack) = check_whole(store, catalog, has_moved).await
         {
-            let doubt = match line.former_address(store) {
-                Some(address) => Doubt::IncompleteCopy { address: address.into(), lack },
+            let doubt = match original {
+                Some(address) => Doubt::IncompleteCopy { address, lack },
                 None => Doubt::Unvouched(lack),
             };
             return Err(tell_the_operator(doubt).await);
@@ -87,10 +93,20 @@ impl Newcomer<'_> {
         Ok(())
     }
 
-    async fn poll(&self, request: &LookFor) -> FenceResult<Grounds> {
-        let Self { host, name, store, catalog, line, has_had_a_leader } = *self;
+    /// What this store may be a copy of. A copy in order of name comes to the line last, so one that was cut short has none.
+    async fn original(&self) -> Result<Option<String>> {
+        let Self { store, catalog, line, .. } = *self;
+        // The first mark may have yet to be put.
+        if line.is_empty() && catalog.line.number > 1 {
+            return Ok(store.first_missing(&[CONSENT.into()]).await?.map(|_| "the cluster's store".into()));
+        }
+        Ok(line.former_address(store).map(String::from))
+    }
+
+    async fn poll(&self, request: &LookFor, has_moved: bool) -> FenceResult<Grounds> {
+        let Self { host, name, store, catalog, has_had_a_leader, .. } = *self;
         let mut hearing = Hearing::open(host, name, catalog, request, store.request_timeout());
-        let (deadline, has_moved) = (Instant::now() + PATIENCE, line.former_address(store).is_some());
+        let deadline = Instant::now() + PATIENCE;
         // A delta node counts as one once it is in the catalog.
         let role = catalog.members.get(name).map_or(Role::Query, |me| me.role);
         loop {

@@ -7,6 +7,7 @@
 //! | at its start, or at its [turn](crate::turns) | The store has its cluster, and a [line](crate::line) that agrees with the log. |
 //! | before its first write | The same, and that the other nodes find a [probe](crate::probe) that it puts there. |
 //! | before a later write | The store has the log's last mark, or the one before it. Marks that had no witness do not count. |
+//! | before a query node calls an object lost | The other nodes miss it too. |
 //!
 //! A delta or query node puts its probe only once it has seen the leader renew its lease, so it leaves no trace in a plain
 //! copy. It asks for that, in case renewals are rare.
@@ -18,8 +19,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use silt_core::catalog::{Catalog, Member, Role};
-use silt_core::{ErrorKind, NodeName, Result};
+use silt_core::{ErrorKind, NodeName, ObjectName, Result};
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
@@ -32,9 +34,9 @@ use crate::error::{Doubt, FenceError, FenceResult, Mismatch};
 use crate::line::{Line, age};
 use crate::listing::{LinePlace, Listings};
 use crate::probe::{self, Newcomer, PutProbe};
-use crate::rules::{Sighting, judge};
+use crate::rules::{Sighting, Sightings, judge};
 use crate::turns::{self, AskTurn, CheckTurns};
-use crate::witness::LookFor;
+use crate::witness::{Hearing, LookFor};
 
 /// How long a starting node waits for its store's answer, so that it does not join the cluster only to leave again.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
@@ -42,6 +44,8 @@ const ASKING_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A writer lists its store so often that some listings will be cut short. It believes only those that go on this long.
 const BEHIND_FOR: Duration = Duration::from_secs(10);
+/// How much longer the other witnesses are waited for, once one has looked for an object that this node misses.
+const LOSS_GRACE: Duration = Duration::from_millis(500);
 
 pub struct StoreCheck {
     host: Host,
@@ -87,8 +91,21 @@ impl StoreCheck {
     }
 
     /// The store that all of the node's work must use.
-    pub fn store(&self) -> Store {
-        self.store.writing_with(&self.permit)
+    pub fn store(self: &Arc<Self>) -> Store {
+        let (store, this) = (self.store.writing_with(&self.permit), self.clone());
+        if self.role != Role::Query {
+            return store;
+        }
+        store.checking_losses(Arc::new(move |name| this.clone().check_lost(name).boxed()))
+    }
+
+    /// A query node may never write, and so never learn that it has a fresh copy. So the witnesses must miss the object too.
+    async fn check_lost(self: Arc<Self>, name: ObjectName) -> Result<()> {
+        let (catalog, request) = (self.log.wait().await.latest().catalog, LookFor(vec![name.clone()]));
+        let mut hearing = Hearing::open(&self.host, &self.name, &catalog, &request, self.store.request_timeout());
+        while hearing.next().await.is_some_and(|witness| witness.sighting.is_none()) {}
+        timeout(LOSS_GRACE, async { while hearing.next().await.is_some() {} }).await.ok();
+        Ok(judge(Sightings::Absence { me: &self.name, name: &name, witnesses: &hearing.witnesses }).map(drop)?)
     }
 
     pub fn memory(&self) -> FenceMemory {

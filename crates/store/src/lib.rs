@@ -29,5 +29,5 @@ pub use self::external::{ExternalObject, ExternalStore, ExternalStores};
 pub use self::location::BucketLocation;
 pub use self::permit::WritePermit;
 pub use self::settings::StoreSettings;
-pub use self::store::{Listed, Store};
+pub use self::store::{Listed, LossCheck, Store};
 pub use self::upload::PutOutcome;

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use metrics::counter;
@@ -53,7 +54,11 @@ pub struct Store {
     received_bytes: Option<Arc<AtomicU64>>,
     permit: Option<WritePermit>,
     aliases: Option<Arc<BTreeMap<ObjectName, ObjectName>>>,
+    loss_check: Option<LossCheck>,
 }
+
+/// Given an object that must exist and does not, it fails if that may be because this is the wrong store.
+pub type LossCheck = Arc<dyn Fn(ObjectName) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
@@ -85,6 +90,7 @@ impl Store {
             received_bytes: None,
             permit: None,
             aliases: None,
+            loss_check: None,
         }
     }
 
@@ -175,6 +181,12 @@ impl Store {
         Self { permit: Some(permit.clone()), ..self.clone() }
     }
 
+    /// A handle that calls an object lost only once `check` has passed.
+    #[must_use]
+    pub fn checking_losses(self, check: LossCheck) -> Self {
+        Self { loss_check: Some(check), ..self }
+    }
+
     /// The endpoint, bucket and prefix, or the folder's path. One store may have several.
     pub fn address(&self) -> &str {
         &self.address
@@ -235,7 +247,14 @@ impl Store {
 
     /// A whole object, which must exist.
     pub async fn get(&self, name: &ObjectName) -> Result<Bytes> {
-        self.get_if_present(name).await?.ok_or_else(|| missing(name))
+        self.required(name, self.get_if_present(name).await?).await
+    }
+
+    async fn required<T>(&self, name: &ObjectName, found: Option<T>) -> Result<T> {
+        if let (None, Some(check)) = (&found, &self.loss_check) {
+            check(name.clone()).await?;
+        }
+        found.ok_or_else(|| Error::corrupt(format!("{name} is not in the object store")))
     }
 
     pub async fn get_if_present(&self, name: &ObjectName) -> Result<Option<Bytes>> {
@@ -342,7 +361,7 @@ impl Store {
         let (end, fragment_bytes) = (range.end, self.fragment_bytes());
         let reads = range.step_by(fragment_bytes as usize).map(|start| async move {
             let wanted = start..end.min(start.saturating_add(fragment_bytes));
-            match self.read_fragment(name, wanted.clone()).await?.ok_or_else(|| missing(name))? {
+            match self.required(name, self.read_fragment(name, wanted.clone()).await?).await? {
                 fragment if fragment.bytes.len() as u64 == wanted.end - wanted.start => Ok(fragment.bytes),
                 fragment => Err(Error::corrupt(format!("{name} has {} bytes, not {end}", fragment.object_bytes))),
             }
@@ -436,10 +455,6 @@ pub(crate) fn if_present<T>(outcome: object_store::Result<T>) -> object_store::R
 fn starts_past_the_end(error: &object_store::Error) -> bool {
     let message = error.to_string();
     ["InvalidRange", "Wanted range starting at", "Requested range was invalid"].iter().any(|it| message.contains(it))
-}
-
-fn missing(name: &ObjectName) -> Error {
-    Error::corrupt(format!("{name} is not in the object store"))
 }
 
 fn join(mut fragments: Vec<Bytes>) -> Bytes {

@@ -130,7 +130,7 @@ class StorageFaults:
         Unless `some` says so, no log node moves with a delta node, since the two together may rightly make the copy the cluster's store."""
         cluster, of = self.cluster, self.cluster.of
         some = some or self.rng.choice([[self.victim()], [self.victim(("delta",))], of("log"), of("delta"), of("log") + of("query"), of("delta") + of("query")])
-        with self.holding([cluster.store]) as held, self.holding(some * len(held)) as nodes, self.copy_of_the_store() as copy, self.excusing("XX001"):
+        with self.holding([cluster.store]) as held, self.holding(some * len(held)) as nodes, self.copy_of_the_store() as copy:
 
             def route(rules):
                 for node in nodes:

@@ -14,7 +14,8 @@
 //! Those that are outvoted or absent may have the original, of which this store is a copy that came too early for some objects.
 //! So the store must also hold every object that the log refers to, unless most nodes have it, a delta node is among them, and
 //! none disagrees. It is then taken for a damaged store, in which one lost object must not stop the folds of every table.
-//! That is not so if its last mark was put at another address. Then it must be whole, however many have it.
+//! That is not so if its last mark was put at another address, or if it has no marks and [no consent](crate::probe::CONSENT) to that.
+//! Then it must be whole, however many have it.
 //!
 //! **New objects are decided by a veto,** because rows are given up for them. One witness that misses an object stops the step,
 //! however many find it. A witness that cannot look has no say, since one broken link must not stop all folds. But once it has
@@ -92,11 +93,14 @@ pub(crate) enum Sightings<'a> {
     Unmarked { listed: &'a [ObjectName], next_job: JobId, lsn: Lsn },
     /// Is another log using it now? The head has gone from `first` to `latest` while this log wrote nothing.
     Renewals { first: LinePlace, latest: LinePlace },
-    /// Is it the store that the others have? `role` is this node's. It `has_moved` if its head was put at another address.
+    /// Is it the store that the others have? `role` is this node's. It `has_moved` if its head was put at another address,
+    /// or is absent.
     Probe { role: Role, witnesses: &'a [Witness], has_had_a_leader: bool, has_moved: bool },
     /// Are new objects in the cluster's store? A witness of this `role` must find them. `standing` has the nodes whose
     /// objections bind this one now.
     NewObjects { me: &'a NodeName, role: Role, witnesses: &'a [Witness], standing: &'a BTreeSet<NodeName> },
+    /// Is an object lost, which this node's store lacks?
+    Absence { me: &'a NodeName, name: &'a ObjectName, witnesses: &'a [Witness] },
 }
 
 /// How far a store has passed.
@@ -153,6 +157,11 @@ pub(crate) fn judge(sightings: Sightings) -> FenceResult<Grounds> {
             vote(role, witnesses, has_had_a_leader, has_moved)
         }
         Sightings::NewObjects { me, role, witnesses, standing } => veto(me, role, witnesses, standing),
+        Sightings::Absence { me, name, witnesses } => match witnesses.iter().find(|witness| witness.has_found()) {
+            Some(it) => Err(Doubt::FoundElsewhere { me: me.clone(), name: name.clone(), by: it.name.clone() }.into()),
+            None if witnesses.iter().any(|witness| witness.sighting.is_some()) => Ok(Grounds::SoFar),
+            None => Err(Doubt::UnconfirmedLoss(name.clone()).into()),
+        },
     }
 }
 

@@ -1,8 +1,9 @@
 //! `silt up`: make or amend the plan, start whatever of it is not running, and wait for SQL.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use silt_core::ObjectName;
 use silt_core::catalog::Role;
 use silt_core::settings::parse_size;
@@ -204,7 +205,8 @@ impl Up {
             overrides,
         });
         // A cluster cannot change its ports, so find out before anything is written.
-        while let Some(address) = first_taken(&plan).await {
+        let wait = if self.port.is_some() { PREDECESSOR_WAIT } else { Duration::ZERO };
+        while let Some(address) = still_taken_after(&plan, wait).await {
             ensure!(self.port.is_none() && plan.port < 30_000, "{address} is in use; choose another --port");
             plan.port += PORTS;
         }
@@ -288,16 +290,22 @@ async fn check_store(plan: &ClusterSpec) -> Result<()> {
 
 /// Another cluster may have been given these ports while this one was down. Nodes whose own ports are free would join it.
 async fn check_ports(plan: &ClusterSpec) -> Result<()> {
-    // A process that has just been killed may keep its ports for a moment.
-    let deadline = Instant::now() + PREDECESSOR_WAIT;
-    while let Some(address) = first_taken(plan).await {
-        ensure!(
-            Instant::now() < deadline,
-            "{address} is in use by a process that is not this cluster's; nothing was started"
-        );
-        sleep(POLL_INTERVAL).await;
+    if let Some(address) = still_taken_after(plan, PREDECESSOR_WAIT).await {
+        bail!("{address} is in use by a process that is not this cluster's; nothing was started");
     }
     Ok(())
+}
+
+/// A process that has just been killed may keep its ports for a moment after `silt down` has seen it go.
+async fn still_taken_after(plan: &ClusterSpec, wait: Duration) -> Option<String> {
+    let deadline = Instant::now() + wait;
+    loop {
+        let address = first_taken(plan).await?;
+        if Instant::now() >= deadline {
+            return Some(address);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// The first address that is needed by a process that is not running, and that is not free.

@@ -6,7 +6,7 @@ use std::process::{Output, Stdio};
 use tokio::time::timeout;
 
 use crate::damage::{Damage, files_in};
-use crate::harness::{Cluster, PATIENCE, SILT, connect, eventually, rows, rows_with_retry, silt_command, url};
+use crate::harness::{Cluster, PATIENCE, SILT, check, connect, eventually, rows, rows_with_retry, silt_command, url};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 const QUICK: &str =
@@ -74,7 +74,7 @@ async fn a_node_with_the_wrong_store_stops_and_writes_nothing() {
     let [empty, foreign, stale] = ["empty", "foreign", "stale"].map(|name| cluster.dir.join(name));
     cluster.down().await;
     let other = Other(cluster.dir.join("other"));
-    assert!(silt(&["up", &format!("--port={}", cluster.port)], &other.0).await.status.success());
+    check(&silt(&["up", &format!("--port={}", cluster.port)], &other.0).await, true, "Silt is up");
     drop(other);
     copy_folder(&cluster.dir.join("other/store"), &foreign);
     cluster.up().await;
@@ -89,6 +89,8 @@ async fn a_node_with_the_wrong_store_stops_and_writes_nothing() {
 
     cluster.kill("log-3").await;
     for (store, why) in [(empty, "does not hold this cluster"), (foreign, "another cluster"), (stale, "an old copy")] {
+        // A node that is stopped in the middle of a put leaves such a file.
+        std::fs::create_dir_all(&store).and(std::fs::write(store.join("draft#1"), "mark")).unwrap();
         let before = files_in(&store);
         for role in ["log", "delta", "query"] {
             let said = run_with_store(&cluster, role, &store).await;
@@ -147,9 +149,21 @@ async fn silt_up_starts_nothing_while_another_cluster_has_its_ports() {
     let cluster = Cluster::with(&["--delta-nodes=3"]).await;
     cluster.down().await;
     let other = Other(cluster.dir.join("other"));
-    assert!(silt(&["up", &format!("--port={}", cluster.port)], &other.0).await.status.success());
+    check(&silt(&["up", &format!("--port={}", cluster.port)], &other.0).await, true, "Silt is up");
     assert!(complaint(&cluster.try_silt(&["up"]).await).contains("nothing was started"));
     assert!(cluster.status().await.nodes.iter().all(|node| node.pid.is_none()));
+}
+
+#[tokio::test]
+async fn a_new_cluster_waits_for_a_port_that_a_dying_process_still_has() {
+    let cluster = Cluster::prepare(&[]).await;
+    let dying = std::net::TcpListener::bind(("127.0.0.1", cluster.port)).unwrap();
+    let die = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        drop(dying);
+    };
+    tokio::join!(cluster.up(), die);
+    assert_eq!(rows(&cluster.client(0).await, "SELECT 1").await, ["1"]);
 }
 
 #[tokio::test]
