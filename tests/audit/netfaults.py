@@ -69,7 +69,7 @@ def isolate():
 def run(options):
     rng = random.Random(options.seed)
     settings = [setting for choice in CHOICES if rng.random() < 0.5 and not options.defaults for setting in choice]
-    settings += [HISTORY] * options.history
+    settings += [HISTORY] * options.history + ["history.retention=1d"] * options.default_history
     most_queries, shape = rng.choice([6, 8, 12]), {name: rng.random() < 0.5 for name in ["calm_store", "in_memory", "skewed"]}
     shape |= {"deltas": rng.choice([2, 3, 3, 4]), "queries": rng.randint(5, min(8, most_queries))}
     if options.faults:
@@ -93,7 +93,7 @@ def run(options):
         nemesis.round(["upgrade"], 1, 1)
         workload.upgraded = now()
         eventually(cluster, "P10", lambda: not ask(ips[0], "SELECT count(*) FROM own.wide"))
-    workload.start_newer_clients(options.history)
+    workload.start_newer_clients(options.history or options.default_history)
     time.sleep(0 if options.upgrade_from else 8)
 
     names = options.faults or [name for name in Nemesis.USUAL if {"clock": cluster.skewed, "full_disk": cluster.in_memory}.get(name, True)]
@@ -119,7 +119,7 @@ def run(options):
         for violation in itertools.islice(workload.check(cluster.of("query")[0].ip, nemesis.troubles), 1000):
             cluster.violate(*violation)
         if is_well:
-            check_at_rest(cluster, nemesis, options.history)
+            check_at_rest(cluster, nemesis, options.history, options.default_history)
     except Failed as failure:
         cluster.violate("P58", f"the last reads failed with {failure}")
     cluster.watch()
@@ -161,6 +161,7 @@ def main():
     parser.add_argument("--set", nargs="+", default=[], metavar="NAME=VALUE", help="further settings for every node")
     parser.add_argument("--defaults", action="store_true", help="the seed chooses no settings")
     parser.add_argument("--history", action="store_true", help="keep history, so that rollups are saved, and drops and truncations are undone")
+    parser.add_argument("--default-history", action="store_true", help="the same, with the default retention of a day until the faults are over")
     parser.add_argument("--no-recorder", action="store_true", help="run only the clients of this file")
     parser.add_argument("--floods", type=int, default=0, help="how many clients write as much as they can")
     parser.add_argument("--keepers", type=int, default=0, help="how many clients keep snapshots open, which holds back garbage collection")

@@ -78,6 +78,9 @@ async fn while_kept(client: &Context, checkpoint: &Checkpoint, work: impl Future
         assert!(is_passing(&error), "the snapshot at {} is kept, but: {error}", checkpoint.lsn);
         return Err(error);
     }
+    let is_gone = matches!(error.kind, ErrorKind::Invalid(SqlState::OUT_OF_SEQUENCE))
+        || error.message.contains("is not in the object store");
+    assert!(is_gone || is_passing(&error), "the snapshot at {} has only expired, but: {error:?}", checkpoint.lsn);
     Ok(())
 }
 
@@ -131,6 +134,7 @@ async fn copy_any(client: &mut Client, loader: &TableLoader) -> Result<()> {
         client.rest().await;
 
         let mut draft = Draft::default();
+        draft.intent.copies_a_snapshot = true;
         let mut written = TABLES.iter().map(|&(name, _)| now.table_named(name).unwrap());
         let (name, what) = match written.find(|it| it.schema == original.schema).filter(|_| client.random.random()) {
             Some(present) => {

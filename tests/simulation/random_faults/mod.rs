@@ -59,6 +59,13 @@ const PINS_RELEASED_WITHIN: Duration = Duration::from_secs(10);
 
 /// From this seed on, the feed is filtered however few delta nodes there are.
 const FIRST_SEED_OF_FILTERED_FEEDS: u64 = 1_000_000;
+/// From this one on, each node's first writer locks whole tables.
+const FIRST_SEED_OF_TABLE_LOCKS: u64 = 200;
+/// These keep history for a day, as a cluster does by default.
+const SEEDS_OF_DEFAULT_HISTORY: Range<u64> = 500_000..FIRST_SEED_OF_FILTERED_FEEDS;
+
+const EVERY_MIX: [ClientMix; 5] =
+    [ClientMix::Plain, ClientMix::WithSql, ClientMix::WithLoads, ClientMix::WithRollups, ClientMix::WithHistory];
 
 /// How often each thing happened.
 type Counts = BTreeMap<&'static str, u64>;
@@ -138,12 +145,18 @@ fn snapshots_and_their_copies_have_the_rows_of_their_time() {
     }
 }
 
+#[test]
+fn every_kind_of_client_is_told_the_truth_with_the_default_history_and_locked_tables() {
+    for mix in EVERY_MIX {
+        let total = total_of(seeds("500000..500010"), mix);
+        assert!(total["committed"] > total["seeds"]);
+    }
+}
+
 /// Another process has other addresses and other hash seeds.
 #[test]
 fn a_seed_replays_exactly_in_another_process() {
-    let mixes =
-        [ClientMix::Plain, ClientMix::WithSql, ClientMix::WithLoads, ClientMix::WithRollups, ClientMix::WithHistory];
-    let run = || mixes.into_iter().flat_map(|mix| run_all(seeds("0..12"), mix).into_values());
+    let run = || EVERY_MIX.into_iter().flat_map(|mix| run_all(seeds("0..12"), mix).into_values());
     for (once, again) in run().zip(run()) {
         let (once, again) = (once.unwrap(), again.unwrap());
         assert!(tally_in(&once).any(|(what, _)| what == "digest"));
@@ -185,6 +198,9 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     if has_history || (has_rollups && seed >= 40) {
         settings.retention = ms(&mut random, &[0, 8000, 100_000]);
     }
+    if SEEDS_OF_DEFAULT_HISTORY.contains(&seed) {
+        settings.retention = Duration::from_secs(24 * 3600);
+    }
     if seed >= FIRST_SEED_OF_FILTERED_FEEDS {
         settings.log.min_filtered_feed_nodes = 0;
     }
@@ -202,7 +218,7 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
 
     let keys = *[6, 30, 80].choose(&mut random).unwrap();
     let rest = ms(&mut random, &[150, 400, 800]);
-    let locks_tables = seed >= 200;
+    let locks_tables = seed >= FIRST_SEED_OF_TABLE_LOCKS;
     let workload =
         Workload { oracle: oracle.clone(), keys, rest, has_sql, has_rollups, has_loads, has_history, locks_tables };
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };

@@ -36,6 +36,8 @@ pub struct Intent {
     pub writes: Vec<(String, Vec<Write>)>,
     /// For SQL statements, whose result depends on the rows that they find. They must act as if they ran at the commit.
     pub effects: Vec<(&'static str, Effect)>,
+    /// Whether it adopts a snapshot's files. It is refused if that has expired, which its client checks.
+    pub copies_a_snapshot: bool,
 }
 
 pub type Effect = Box<dyn Fn(&mut Model) + Send>;
@@ -136,7 +138,9 @@ impl Oracle {
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => "unknown",
             Err(error) if error.kind == ErrorKind::OverBudget => "over budget",
             Err(error) if is_passing(error) => "refused",
-            Err(error) if error.message.contains("the snapshot expired") => "copies of expired snapshots",
+            Err(error) if attempt.intent.copies_a_snapshot && error.message.contains("the snapshot expired") => {
+                "copies of expired snapshots"
+            }
             Err(error) => panic!("transaction {number} failed: {error}"),
         };
         attempt.is_refused = !matches!(what, "committed" | "unknown");

@@ -215,10 +215,21 @@ async fn outlast_the_ledger(settings: &[&str]) -> Cluster {
 #[tokio::test]
 async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
     let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL, NO_KEY_HISTORY, SHORT_HOLDS]].concat()).await;
-    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, pad TEXT)").await;
-    rows(&client, "INSERT INTO t SELECT i, 0 FROM generate_series(1, 40000) AS g(i)").await;
+    update_all_under_staged_writes(&cluster, &client).await;
+    assert!(cluster.metric("query-1", "silt_txn_log_searches_total").await > 0.0);
+}
+
+#[tokio::test]
+async fn a_large_update_finishes_under_staged_writes_with_the_default_history_of_keys() {
+    let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL, SHORT_HOLDS]].concat()).await;
+    update_all_under_staged_writes(&cluster, &client).await;
+}
+
+async fn update_all_under_staged_writes(cluster: &Cluster, client: &Client) {
+    rows(client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, pad TEXT)").await;
+    rows(client, "INSERT INTO t SELECT i, 0 FROM generate_series(1, 40000) AS g(i)").await;
     let large_is_done = std::cell::Cell::new(false);
-    let increments = race(&cluster, 3, fold, async |writer, client| {
+    let increments = race(cluster, 3, fold, async |writer, client| {
         let mut total = 0;
         while !large_is_done.get() {
             if writer == 0 {
@@ -232,8 +243,7 @@ async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
         total
     })
     .await;
-    assert_eq!(rows(&client, "SELECT sum(n) FROM t").await, [increments.iter().sum::<u64>().to_string()]);
-    assert!(cluster.metric("query-1", "silt_txn_log_searches_total").await > 0.0);
+    assert_eq!(rows(client, "SELECT sum(n) FROM t").await, [increments.iter().sum::<u64>().to_string()]);
 }
 
 /// The rows move up by one, so each key is first taken over by another row, and then left empty.

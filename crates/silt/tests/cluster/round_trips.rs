@@ -62,16 +62,27 @@ async fn a_table_that_is_always_read_second_is_listed_ahead_at_the_same_snapshot
     eventually("a listing", async || (calls(&cluster, "describe").await[0] > before).then_some(())).await;
 }
 
+const READ: &str = "SELECT s, count(*), sum(n) FROM t GROUP BY s";
+
+fn write(round: u32) -> String {
+    format!("INSERT INTO t SELECT i, {round}, 'r{round}' FROM generate_series(1, 5000) i")
+}
+
+fn expected(round: u32) -> [String; 1] {
+    [format!("r{round}|5000|{}", 5000 * round)]
+}
+
+async fn create_busy_table(writer: &tokio_postgres::Client) {
+    rows(writer, "CREATE TABLE t (id INT PRIMARY KEY, n INT, s TEXT) WITH (tablets = 2)").await;
+    rows(writer, &write(0)).await;
+}
+
 /// Each write replaces every row, so any snapshot has one value in all of them, however far the cache has run ahead of it.
 #[tokio::test]
 async fn a_busy_table_is_followed_between_queries_and_old_snapshots_stay_exact() {
     let cluster = start().await;
     let (client, old, writer) = (cluster.client(0).await, cluster.client(0).await, cluster.client(0).await);
-    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, s TEXT) WITH (tablets = 2)").await;
-    let write = |round| format!("INSERT INTO t SELECT i, {round}, 'r{round}' FROM generate_series(1, 5000) i");
-    let read = "SELECT s, count(*), sum(n) FROM t GROUP BY s";
-    let expected = |round: u32| [format!("r{round}|5000|{}", 5000 * round)];
-    rows(&writer, &write(0)).await;
+    create_busy_table(&writer).await;
     // A round has no following if the last one's fetched all that `old` reads, and had ended before the next write.
     let (mut round, mut rounds_followed) = (0, 0);
     eventually("three rounds with following", async || {
@@ -81,15 +92,31 @@ async fn a_busy_table_is_followed_between_queries_and_old_snapshots_stay_exact()
         rows(&writer, &write(2 * round + 1)).await;
         // This makes the delta apply the write, and reads no column.
         rows(&writer, "SELECT count(*) FROM t").await;
-        assert_eq!(rows(&old, read).await, expected(2 * round));
+        assert_eq!(rows(&old, READ).await, expected(2 * round));
         let following = eventually("some following", async || (followed().await > before).then_some(()));
         rounds_followed += u32::from(tokio::time::timeout(std::time::Duration::from_secs(2), following).await.is_ok());
-        assert_eq!(rows(&old, read).await, expected(2 * round));
+        assert_eq!(rows(&old, READ).await, expected(2 * round));
         rows(&old, "COMMIT").await;
-        assert_eq!(rows(&client, read).await, expected(2 * round + 1));
+        assert_eq!(rows(&client, READ).await, expected(2 * round + 1));
         rows(&writer, &write(2 * round + 2)).await;
         round += 1;
         (rounds_followed == 3).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_read_that_races_a_write_to_a_busy_table_sees_all_of_it_or_none() {
+    let cluster = start().await;
+    let (client, old, writer) = (cluster.client(0).await, cluster.client(0).await, cluster.client(0).await);
+    create_busy_table(&writer).await;
+    for round in 0..32 {
+        rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM t").await;
+        let next = write(round + 1);
+        let (seen, _) = tokio::join!(rows(&client, READ), rows(&writer, &next));
+        assert!(seen == expected(round) || seen == expected(round + 1), "{seen:?}");
+        rows(&writer, "SELECT count(*) FROM t").await;
+        assert_eq!(rows(&old, READ).await, expected(round));
+        rows(&old, "COMMIT").await;
+    }
 }
