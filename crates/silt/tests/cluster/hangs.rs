@@ -259,18 +259,24 @@ async fn idle_cursors_give_up_the_budget_that_another_query_keeps_asking_for() {
     let options = ["--query-nodes=1", "--set=engine.memory_bytes=64MiB,engine.threads=2"];
     let (cluster, client) = with_table(&options, 100_000).await;
     let join = "SELECT a.k, b.k FROM t a JOIN t b ON a.k % 1000 = b.k % 1000";
-    let mut readers = Vec::new();
-    let refusal = loop {
-        let reader = cluster.client(0).await;
-        match reader.batch_execute(&format!("BEGIN; DECLARE c CURSOR FOR {join}; FETCH 1 FROM c")).await {
-            Ok(()) => readers.push(reader),
-            Err(error) => break error,
-        }
-        assert!(readers.len() < 100);
-    };
-    assert_eq!(refusal.code().unwrap().code(), "53000");
     let larger = "SELECT count(*), max(a.w || b.w) FROM t a JOIN t b ON a.k = b.k + 1";
+    let is_refused = async |client: &tokio_postgres::Client, sql: &str| {
+        let error = try_rows(client, sql).await.err();
+        error.inspect(|error| assert_eq!(error.code().unwrap().code(), "53000", "{sql}: {error:?}")).is_some()
+    };
+    let mut readers = Vec::new();
+    for attempt in 0.. {
+        assert!(attempt < 100);
+        let reader = cluster.client(0).await;
+        if !is_refused(&reader, &format!("BEGIN; DECLARE c CURSOR FOR {join}; FETCH 1 FROM c")).await {
+            readers.push(reader);
+        } else if is_refused(&client, larger).await {
+            break;
+        }
+    }
     let answer = eventually("the cursors to make room", async || try_rows(&client, larger).await.ok()).await;
     assert_eq!(answer, ["99999|w9w8"]);
-    assert_eq!(error_code(&readers[0], "FETCH ALL FROM c").await, "53000");
+    // Each cursor has a timer of its own, so any of them may be the first to go, and then there is room.
+    let fetches = readers.iter().map(|reader| is_refused(reader, "FETCH 200000 FROM c"));
+    assert!(futures::future::join_all(fetches).await.contains(&true));
 }
