@@ -6,6 +6,6 @@
 
 **Fix.** Drafts are removed at the first put, and a log node checks for conditional puts only in a store that has passed.
 
-**Test.** That test now leaves a draft in each wrong store. A unit test covers the sweep.
+**Test.** That test now leaves a draft in each wrong store, and passed 192 of 192 runs. A unit test covers the sweep.
 
 **Cost.** None.
