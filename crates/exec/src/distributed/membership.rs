@@ -15,6 +15,7 @@ use silt_log::CacheReport;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Distribution;
+use super::warming::is_shrinking;
 
 /// A leaving node that cannot reach the log for this long stops waiting for its heirs, as it would never hear of them.
 const LOG_TIMEOUT: Duration = Duration::from_secs(4);
@@ -42,10 +43,22 @@ impl Distribution {
                     () = until(&mut catalogs, |now| self.own_rosters(now) != listed) => continue,
                 }
             }
+            loaded.clone_from(&listed);
+            // Leavers take their caches with them, so the loss of one more node would leave its blocks in none. A joiner does not
+            // wait for this, since clients are waiting for it.
+            if self.has_loaded() && is_shrinking(self.pool(&catalog)) {
+                let deadline = *deadline.get_or_insert_with(|| Instant::now() + load_timeout);
+                let has_moved_on =
+                    |now: &Catalog| self.pool(now).rosters.version != version || !is_shrinking(self.pool(now));
+                tokio::select! {
+                    _ = timeout_at(deadline, self.load_next_disk_standby(&catalog)) => {}
+                    () = until(&mut catalogs, has_moved_on) => continue,
+                }
+            }
             if !listed.is_empty() {
                 self.0.loaded_version.store(version, Ordering::Relaxed);
             }
-            (loaded, deadline) = (listed, None);
+            deadline = None;
             until(&mut catalogs, |now| self.pool(now).rosters.version != version).await;
         }
     }

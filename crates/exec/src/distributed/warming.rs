@@ -6,6 +6,7 @@
 //! | A job announces its output. | Its blocks of the new files, while the job waits to swap them in. |
 //! | Every few seconds, while the cluster has queries. | What its share has gained, so that a standby stays warm. |
 //! | As often, if no other node has its blocks in memory. | The blocks of which it is the second holder, onto its disk. |
+//! | Nodes are leaving, and only one copy will stay in memory. | The same under the next roster, before they go. |
 //! | The catalog changes. | Copies of its new files, if they are of tables that call for them. |
 
 use std::collections::{BTreeMap, HashMap};
@@ -18,7 +19,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, File, Job, Member, MemberState, Pool};
+use silt_core::catalog::{Catalog, File, Job, Member, MemberState, Pool, Roster};
 use silt_core::{JobId, NodeName, PartId, Result};
 use silt_host::{Flight, WeakFlight};
 use silt_log::WarmOutput;
@@ -70,7 +71,7 @@ struct RosterHolders {
     share: Share,
     /// Each roster, and how many of its nodes hold each block.
     rosters: Vec<(Owners, usize)>,
-    /// The serving roster, if it has the only copy in memory.
+    /// The roster whose second copies are kept on disk, if it has the only copy in memory.
     only_copy: Option<Owners>,
     running: BTreeMap<NodeName, Arc<Member>>,
 }
@@ -79,10 +80,8 @@ impl RosterHolders {
     fn new(pool: Pool<'_>, node: &NodeName) -> Self {
         let rosters = pool.rosters.groups.iter().flat_map(|group| [&group.serving, group.latest()]).dedup();
         let running = pool.members().filter(|member| member.state != MemberState::Down);
-        let serving = pool.rosters.groups.iter().map(|group| &group.serving).filter(|roster| !roster.nodes.is_empty());
-        let only_copy = serving.exactly_one().ok().filter(|roster| !roster.has_second_holders);
         Self {
-            only_copy: only_copy.map(|roster| Owners::new(roster, pool.catalog)),
+            only_copy: only_copy(pool.rosters.groups.iter().map(|group| &group.serving), pool.catalog),
             share: Share::of(node, pool),
             rosters: rosters
                 .map(|it| (Owners::new(it, pool.catalog), 1 + usize::from(it.has_second_holders)))
@@ -90,6 +89,18 @@ impl RosterHolders {
             running: running.map(|member| (member.name.clone(), member.clone())).collect(),
         }
     }
+}
+
+/// The one of these rosters that has nodes, if it keeps each block in memory only once.
+fn only_copy<'a>(rosters: impl Iterator<Item = &'a Roster>, catalog: &Catalog) -> Option<Owners> {
+    let roster = rosters.filter(|roster| !roster.nodes.is_empty()).exactly_one().ok()?;
+    (!roster.has_second_holders).then(|| Owners::new(roster, catalog))
+}
+
+/// Whether a node is waiting to leave, and the rosters that will do without it have been planned.
+pub(super) fn is_shrinking(pool: Pool<'_>) -> bool {
+    let stays = |node| pool.rosters.groups.iter().any(|group| group.latest().has(node));
+    pool.members().any(|it| it.state == MemberState::Draining && pool.rosters.serves(&it.name) && !stays(&it.name))
 }
 
 impl Holders for RosterHolders {
@@ -130,6 +141,28 @@ impl Distribution {
             tracing::debug!(%error, "loading this node's share again");
             sleep(self.0.host.random.jitter(RETRY_PAUSE)).await;
         }
+    }
+
+    /// Loads the second copies that this node is to keep on its disk once the next rosters serve. It returns when it has nearly all
+    /// that fit, or when a pass gains nothing: the disk may be full, or folds may replace files as fast as they are loaded.
+    pub(super) async fn load_next_disk_standby(&self, catalog: &Catalog) {
+        let (pool, loader) = (self.pool(catalog), &self.0.warming.loader);
+        let next = only_copy(pool.rosters.groups.iter().map(|group| group.latest()), catalog);
+        let Some(next) = next.filter(|owners| owners.len() > 1 && owners.has(&self.0.me.name)) else { return };
+        let holders = RosterHolders { only_copy: Some(next), ..RosterHolders::new(pool, &self.0.me.name) };
+        let load = async {
+            let mut held_before = None;
+            loop {
+                let found = loader.load_disk_standby(&holders).await?;
+                if found.missing_bytes <= found.held_bytes / 16 || held_before >= Some(found.held_bytes) {
+                    self.0.fleet.note_disk_standby(found.is_mostly_loaded());
+                    return loader.load_changes_of_big_tables(&holders).await;
+                }
+                held_before = Some(found.held_bytes);
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        log_failure(load.await);
     }
 
     /// An estimate of the cache that one copy of all the hot blocks takes, or zero if this node has none yet.
@@ -205,7 +238,7 @@ impl Distribution {
                 biased;
                 _ = catalogs.wait_for(|catalog| !is_settled(catalog)) => {}
                 outcome = loader.load_disk_standby(&holders) => {
-                    log_failure(outcome.map(|is_loaded| self.0.fleet.note_disk_standby(is_loaded)));
+                    log_failure(outcome.map(|found| self.0.fleet.note_disk_standby(found.is_mostly_loaded())));
                 }
             }
         }

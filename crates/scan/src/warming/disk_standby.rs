@@ -21,14 +21,32 @@ use crate::reader::Part;
 /// A pass writes at most this much, since the disk may be the log's too. The oldest files come first, because they will last longest.
 const PASS_BYTES: u64 = 256 << 20;
 
+/// A node's second copies, as a pass found them when it began.
+#[derive(Clone, Copy)]
+pub struct DiskStandby {
+    pub held_bytes: u64,
+    /// What it lacked of those that its disk has room for.
+    pub missing_bytes: u64,
+    wanted_bytes: u64,
+}
+
+impl DiskStandby {
+    pub fn is_mostly_loaded(self) -> bool {
+        self.held_bytes > self.wanted_bytes / 4 * 3
+    }
+}
+
 impl Loader {
-    /// Brings this node's second copies nearer to date: the hottest that its disk has room for. Returns whether it had most
-    /// of them already.
-    pub async fn load_disk_standby(&self, holders: &dyn Holders) -> Result<bool> {
+    pub(super) fn stands_by_for(&self, holders: &dyn Holders, part: &Part, block: u32) -> bool {
+        holders.on_disk(part, block).is_some_and(|holder| holder.name == self.node)
+    }
+
+    /// Brings this node's second copies nearer to date: the hottest that its disk has room for.
+    pub async fn load_disk_standby(&self, holders: &dyn Holders) -> Result<DiskStandby> {
         let (catalog, share_bytes) = (self.reader.latest_catalog(), self.share_bytes.load(Ordering::Relaxed));
         let fetcher = Fetcher::new(self, holders, self.reader.paced_context(catalog.horizon)).onto_disk();
         let tables = HotTable::all(self.reader.pool(&catalog));
-        let is_own = |part: &Part, block| holders.on_disk(part, block).is_some_and(|holder| holder.name == self.node);
+        let is_own = |part: &Part, block| self.stands_by_for(holders, part, block);
         let mut files = Vec::new();
         for table in tables.iter().filter(|table| table.is_big && self.reader.spare_disk_bytes(share_bytes) > 0) {
             files.extend(files_of(&catalog, table).filter_map(|(id, it)| HotFile::with_blocks(table, id, it, is_own)));
@@ -52,6 +70,6 @@ impl Loader {
             has_any_left
         });
         fetcher.runs(runs.collect(), Instant::now()).await?;
-        Ok(held_bytes > wanted_bytes / 4 * 3)
+        Ok(DiskStandby { held_bytes, missing_bytes: room_bytes - held_bytes, wanted_bytes })
     }
 }

@@ -30,6 +30,7 @@ use silt_host::Random;
 use silt_part::BLOCK_ROWS;
 use tokio::time::Instant;
 
+pub use self::disk_standby::DiskStandby;
 use self::hot::HotTable;
 use self::plan::{HotBlock, HotFile, missing_runs};
 use self::sources::{Fetcher, unless_corrupt};
@@ -189,7 +190,10 @@ impl Loader {
             let columns = hot.of_part(hot.sort_column().and_then(|column| view.stats(column)))?.columns;
             let part = view.to_part().filter(|part| part.live_rows() > 0)?;
             let mut blocks = 0..part.rows.div_ceil(BLOCK_ROWS);
-            let block = blocks.find(|&block| !is_big || holders.includes_this_node(&part, block))?;
+            // A second copy on disk is of no use without its file's tombstones.
+            let stands_by = |block| matches!(part.id, PartId::File(_)) && self.stands_by_for(holders, &part, block);
+            let block =
+                blocks.find(|&block| !is_big || holders.includes_this_node(&part, block) || stands_by(block))?;
             Some((Arc::new(part), block, columns))
         };
         let own = view.parts().filter_map(own_part).collect_vec();

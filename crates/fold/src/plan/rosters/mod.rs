@@ -165,8 +165,10 @@ impl Nodes<'_> {
         is_due && !must_stay
     }
 
-    fn has_loaded(&self, next: &NextRoster) -> bool {
-        next.roster.nodes.iter().all(|node| match self.state(node) {
+    /// A group that is dissolved has nothing to load. But if only one will be left, it waits until that has its second copies.
+    fn has_loaded(&self, rosters: &Rosters, next: &NextRoster) -> bool {
+        let left = rosters.groups.iter().map(ReplicaGroup::latest).filter(|roster| !roster.nodes.is_empty());
+        left.exactly_one().unwrap_or(&next.roster).nodes.iter().all(|node| match self.state(node) {
             MemberState::Up => self.reports.get(node).is_some_and(|report| report.loaded >= next.since),
             MemberState::Down => self.staying.contains(node),
             MemberState::Starting | MemberState::Draining => false,
@@ -176,8 +178,10 @@ impl Nodes<'_> {
     /// The numbers of the groups that need wait for nothing more. A node that moves to another group serves its old one
     /// until it serves that, so groups that exchange nodes are ready only together.
     fn ready_groups(&self, rosters: &Rosters) -> BTreeSet<u32> {
-        let loaded =
-            rosters.groups.iter().filter(|group| group.next.as_ref().is_some_and(|next| self.has_loaded(next)));
+        let loaded = rosters
+            .groups
+            .iter()
+            .filter(|group| group.next.as_ref().is_some_and(|next| self.has_loaded(rosters, next)));
         let mut ready: BTreeSet<_> = loaded.map(|group| group.number).collect();
         loop {
             let would_serve = |node: &NodeName| {

@@ -173,7 +173,11 @@ fn a_morning_adds_groups_and_a_night_drops_them() {
         model.settle();
         assert_eq!(model.sizes(), sizes);
     }
+    // The leavers have the only other copies, until the first nodes report that they have their second ones.
     model.stop(8..200);
+    model.run_for(model.settings.lost_after);
+    assert_eq!((model.sizes().len(), &model.catalog.rosters.groups[0]), (8, &first));
+    model.stuck.clear();
     model.settle();
     assert_eq!(model.catalog.rosters.groups, [first]);
 }
