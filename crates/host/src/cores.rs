@@ -5,10 +5,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
-use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::ThreadPriority;
+use crate::joining::outcome;
+use crate::spill_calls::SpillThreads;
 
 #[derive(Clone)]
 pub struct Cores(Executor);
@@ -16,7 +17,7 @@ pub struct Cores(Executor);
 #[derive(Clone)]
 enum Executor {
     /// If `foreground` is absent, foreground work runs on the blocking pool of the caller's runtime.
-    Threads { background: Arc<BackgroundPool>, foreground: Option<Handle> },
+    Threads { background: Arc<BackgroundPool>, foreground: Option<Handle>, spills: SpillThreads },
     /// Says how long each task takes.
     Simulated(Arc<dyn Fn() -> Duration + Send + Sync>),
 }
@@ -46,7 +47,7 @@ impl Cores {
         let background = BackgroundPool::new(std::thread::available_parallelism()?.get().div_ceil(2));
         // A thread inherits the priority of the one that starts it, so they start here.
         background.started();
-        Ok(Self(Executor::Threads { background, foreground: None }))
+        Ok(Self(Executor::Threads { background, foreground: None, spills: SpillThreads::new() }))
     }
 
     /// Gives background work a pool of its own, with this many threads. They start when they are first needed.
@@ -108,6 +109,21 @@ impl Cores {
         }
     }
 
+    /// Makes a call to a statement's [`NamelessFile`](crate::NamelessFile). It fails with a retryable error if the disk hangs.
+    pub async fn spill<T: Send + 'static>(
+        &self,
+        call: impl FnOnce() -> silt_core::Result<T> + Send + 'static,
+    ) -> silt_core::Result<T> {
+        match self.spill_threads() {
+            Some(threads) => threads.unless_hung(call).await,
+            None => self.foreground(call).await,
+        }
+    }
+
+    pub(crate) fn spill_threads(&self) -> Option<&SpillThreads> {
+        if let Executor::Threads { spills, .. } = &self.0 { Some(spills) } else { None }
+    }
+
     /// Runs computation that nobody is waiting for, such as a fold.
     pub async fn background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let Executor::Threads { background: pool, .. } = &self.0 else { return self.foreground(work).await };
@@ -129,13 +145,4 @@ async fn run_simulated<T: Send + 'static>(duration: Duration, work: impl FnOnce(
         value
     };
     outcome(tokio::spawn(slowly)).await
-}
-
-async fn outcome<T>(task: JoinHandle<T>) -> T {
-    match task.await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop the caller too.
-        Err(_) => std::future::pending().await,
-    }
 }

@@ -13,13 +13,16 @@ pub mod disk;
 mod flight;
 pub mod grpc;
 mod handshakes;
+mod joining;
 pub mod memory;
+mod nameless_file;
 mod priority;
 mod random;
 pub mod rpc;
 mod same_user;
 pub mod sealing;
 pub mod simulated;
+mod spill_calls;
 pub mod stall;
 pub mod tls;
 pub mod watch;
@@ -34,9 +37,11 @@ pub use self::clock::Clock;
 pub use self::cores::Cores;
 pub use self::disk::Disk;
 pub use self::flight::{Flight, WeakFlight};
+pub use self::nameless_file::NamelessFile;
 pub use self::priority::ThreadPriority;
 pub use self::random::Random;
 pub use self::rpc::Rpc;
+pub use self::spill_calls::{PendingCall, PendingCalls};
 
 /// Cheap to clone.
 #[derive(Clone)]

@@ -10,8 +10,7 @@ use silt_core::access::RoleId;
 use silt_core::change::{Batch, Footprint, KeyHashes};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_host::disk::DiskFile;
-use silt_host::{ByteBudget, Cores, Host, Reservation, RoleShares};
+use silt_host::{ByteBudget, Cores, Host, NamelessFile, Reservation, RoleShares};
 
 use super::TxnSettings;
 
@@ -110,7 +109,7 @@ pub struct Buffer {
     memory: Reservation,
     disk: Reservation,
     hashes: Reservation,
-    file: Option<Arc<dyn DiskFile>>,
+    file: Option<Arc<NamelessFile>>,
     max_bytes: u64,
 }
 
@@ -138,19 +137,17 @@ impl Buffer {
         }
         let offset = self.disk.bytes();
         reserve(&self.disk, len)?;
-        let disk = host.disk.clone();
-        let file = self.file.clone();
-        let name = format!("spill-{:016x}", host.random.next_u64());
-        let spill = move || -> std::io::Result<_> {
-            // The file has no name from the start, so that not even a crash leaves it behind.
-            let file =
-                file.map_or_else(|| disk.create(&name).and_then(|file| disk.remove(&name).map(|()| file)), Ok)?;
-            file.spill_at(offset, &changes)?;
-            Ok((file, crc32fast::hash(&changes)))
+        let file = match &self.file {
+            Some(file) => file.clone(),
+            None => self.file.insert(NamelessFile::create(host).await?).clone(),
         };
-        let (file, checksum) = host.cores.foreground(spill).await.map_err(Error::of_spill)?;
+        let written = file.clone();
+        let spill = move || {
+            written.spill_at(offset, &changes).map_err(Error::of_spill)?;
+            Ok(crc32fast::hash(&changes))
+        };
+        let checksum = host.cores.spill(spill).await?;
         metrics::counter!("silt_txn_spilled_bytes_total").increment(len);
-        self.file = Some(file.clone());
         Ok(BufferedBatch {
             hashes: batch.hashes,
             footprint,
@@ -170,7 +167,7 @@ pub struct BufferedBatch {
 #[derive(Clone)]
 enum BatchLocation {
     InMemory(Bytes),
-    OnDisk { file: Arc<dyn DiskFile>, offset: u64, len: usize, checksum: u32 },
+    OnDisk { file: Arc<NamelessFile>, offset: u64, len: usize, checksum: u32 },
 }
 
 impl BufferedBatch {
@@ -207,7 +204,7 @@ impl BufferedBatch {
                     changes if crc32fast::hash(&changes) == checksum => Ok(changes.into()),
                     _ => Err(Error::corrupt("spilled changes fail their checksum; nothing was written")),
                 };
-                cores.foreground(read).await
+                cores.spill(read).await
             }
         }
     }

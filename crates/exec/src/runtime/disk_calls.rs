@@ -4,44 +4,32 @@
 //! when any call has been under way for too long. From then until that call returns, writes fail at once, and so a hung disk
 //! keeps no thread from the queries that do not spill.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use silt_core::{Error, Result};
+use silt_host::PendingCalls;
 use silt_host::stall::waiting_for;
 use silt_sql::cancel;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 /// Other queries may need the threads that wait, so they wait no longer than this, whatever the stall timeout is.
-const MAX_WAIT: Duration = Duration::from_secs(30);
+const MAX_WAIT: Duration = PendingCalls::MAX_WAIT;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub(super) struct SpillCalls {
     max_wait: Duration,
-    /// When each call that has not returned was made, in that order.
-    pending: Arc<Mutex<BTreeMap<u64, Instant>>>,
-}
-
-/// Keeps a call among the pending ones until it is dropped.
-struct PendingCall(SpillCalls, u64);
-
-impl Drop for PendingCall {
-    fn drop(&mut self) {
-        self.0.pending.lock().remove(&self.1);
-    }
+    pending: PendingCalls,
 }
 
 impl SpillCalls {
     /// A `stall_timeout` of zero means that queries have none.
     pub fn new(stall_timeout: Duration) -> Self {
         let max_wait = if stall_timeout.is_zero() { MAX_WAIT } else { stall_timeout.min(MAX_WAIT) };
-        Self { max_wait, pending: Arc::default() }
+        Self { max_wait, pending: PendingCalls::default() }
     }
 
     /// Makes a call that nobody waits for, and that may rightly take long, as the removal of a large file does.
@@ -56,7 +44,7 @@ impl SpillCalls {
     pub fn wait_for<T: Send + 'static>(&self, call: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         self.check_disk()?;
         let (sender, outcome) = sync_channel(1);
-        let pending = self.add_pending();
+        let pending = self.pending.add();
         self.start(move || {
             let returned = call();
             drop(pending);
@@ -78,21 +66,8 @@ impl SpillCalls {
         waiting_for(|| "the disk that it spills to".to_owned(), outcome).await.map_err(|_| never_made())?
     }
 
-    fn add_pending(&self) -> PendingCall {
-        let mut pending = self.pending.lock();
-        let serial = pending.last_key_value().map_or(0, |(last, _)| last + 1);
-        pending.insert(serial, Instant::now());
-        PendingCall(self.clone(), serial)
-    }
-
     fn check_disk(&self) -> Result<()> {
-        match self.pending.lock().values().next().map(Instant::elapsed) {
-            Some(waited) if waited >= self.max_wait => {
-                let seconds = waited.as_secs();
-                Err(Error::retry(format!("the query must spill, and the node's disk has not answered for {seconds} s")))
-            }
-            _ => Ok(()),
-        }
+        self.pending.check(self.max_wait, "query")
     }
 }
 

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Bitmap, File, KeyIndex};
 use silt_core::object::Publisher;
 use silt_core::{Error, Extent, FileId, Lsn, ObjectName, PartId, Result};
-use silt_host::disk::DiskFile;
+use silt_host::NamelessFile;
 use silt_host::rpc::{Lane, Request};
 use silt_part::DeleteBitmap;
 use silt_part::index::{Entry, IndexReader, PageBudget, Source};
@@ -175,7 +175,7 @@ fn losers(indexes: &[IndexReader]) -> Result<Vec<RoaringBitmap>> {
 
 /// One of the indexes in a scratch file.
 struct IndexCopy {
-    file: Arc<dyn DiskFile>,
+    file: Arc<NamelessFile>,
     bytes: Range<u64>,
 }
 
@@ -188,10 +188,7 @@ impl Source for IndexCopy {
 /// A tablet's indexes may not fit in memory, so they are merged from the local disk.
 async fn copy_to_disk(context: &Context, indexes: Vec<&KeyIndex>) -> Result<Vec<IndexCopy>> {
     let Context { host, store, .. } = context;
-    let (disk, name) = (host.disk.clone(), format!("spill-{:016x}", host.random.next_u64()));
-    // The file has no name from the start, so that not even a crash leaves it behind.
-    let create = move || disk.create(&name).and_then(|file| disk.remove(&name).map(|()| file));
-    let file = host.cores.foreground(create).await?;
+    let file = NamelessFile::create(host).await?;
 
     let mut copies = Vec::<IndexCopy>::new();
     let mut reads = Vec::new();
@@ -204,7 +201,7 @@ async fn copy_to_disk(context: &Context, indexes: Vec<&KeyIndex>) -> Result<Vec<
             let file = file.clone();
             reads.push(async move {
                 let bytes = store.get_extent(&extent).await?;
-                Ok::<_, Error>(host.cores.foreground(move || file.write_at(offset + start, &bytes)).await?)
+                host.cores.spill(move || file.write_at(offset + start, &bytes).map_err(Error::of_spill)).await
             });
         }
     }
