@@ -18,6 +18,7 @@ pub mod check;
 mod formats;
 mod lost_cluster;
 pub mod past;
+mod past_catalogs;
 mod restore_point;
 pub mod snapshots;
 mod soundness;
@@ -27,6 +28,7 @@ mod transfer;
 
 pub use self::backup::{Backup, BackupEntry, BackupSource, NewSnapshot, Pruned};
 pub use self::lost_cluster::LostCluster;
+pub use self::past_catalogs::{PastCatalog, PastCatalogs};
 pub use self::restore_point::RestorePoint;
 pub use self::table_copy::copy_table;
 pub use self::transfer::ObjectTransfer;

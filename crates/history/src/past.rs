@@ -3,35 +3,13 @@
 //! It has the tables of then, without the columns that the role may no longer see, and the views of today. A view that would mean
 //! something else over those tables is refused.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use silt_core::access::Acl;
-use silt_core::catalog::{Catalog, Checkpoint, Relation, Table, View};
+use silt_core::catalog::{Catalog, Relation, Table, View};
 use silt_core::error::SqlState;
 use silt_core::past::Past;
-use silt_core::{Error, ObjectName, RelationName, Result};
-use silt_delta::checkpoint::Manifest;
-use silt_host::Cores;
-use silt_store::Store;
-
-/// The catalogs that a node's sessions are reading, so that they share them.
-#[derive(Default)]
-pub struct PastCatalogs(Mutex<BTreeMap<ObjectName, Weak<Catalog>>>);
-
-impl PastCatalogs {
-    pub async fn read(&self, store: &Store, cores: &Cores, checkpoint: &Checkpoint) -> Result<Arc<Catalog>> {
-        if let Some(catalog) = self.0.lock().get(&checkpoint.manifest).and_then(Weak::upgrade) {
-            return Ok(catalog);
-        }
-        let catalog = Manifest::read_as_history(store, cores, checkpoint).await?.state.catalog;
-        let mut catalogs = self.0.lock();
-        catalogs.retain(|_, catalog| catalog.strong_count() > 0);
-        let shared = catalogs.entry(checkpoint.manifest.clone()).or_insert_with(|| Arc::downgrade(&catalog));
-        Ok(shared.upgrade().unwrap_or(catalog))
-    }
-}
+use silt_core::{Error, RelationName, Result};
 
 /// Makes a view of the catalog mean the same over the second table of each pair as over the first, or names one that it does not fit.
 pub type ViewRefitter = fn(&View, &[(&Table, &Table)], &Catalog) -> Result<View, RelationName>;

@@ -68,7 +68,7 @@ pub fn serve(
             transactions,
             cluster_sessions,
             query_history,
-            past_catalogs: Default::default(),
+            past_catalogs: silt_history::PastCatalogs::new(settings.session_bytes / 4),
             sql_writer: SqlWriter::default(),
             budgets: SessionBudgets::new(&settings),
             settings,

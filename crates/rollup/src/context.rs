@@ -8,7 +8,7 @@ use silt_core::{Result, TableId};
 use silt_exec::distributed::Fleet;
 use silt_exec::runtime::{QueryMemory, TaskThreads, Threads};
 use silt_exec::settings::EngineSettings;
-use silt_history::past::PastCatalogs;
+use silt_history::PastCatalogs;
 use silt_host::{ByteBudget, Flight, WeakFlight};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::error::from_join;
@@ -64,7 +64,7 @@ impl RollupContext {
             stream_permits: Semaphore::new(sums_at_once),
             backlog_permits: Semaphore::new(sums_at_once),
             store_permits: Semaphore::new(TRANSFERS_AT_ONCE),
-            past_catalogs: PastCatalogs::default(),
+            past_catalogs: PastCatalogs::new(settings.rollup_bytes / 4),
             waiting_readers: Arc::default(),
             threads: threads.for_tasks(),
             memory,

@@ -5,23 +5,22 @@
 
 use std::sync::Arc;
 
-use silt_core::catalog::{Catalog, Checkpoint};
+use silt_core::catalog::Checkpoint;
 use silt_core::error::SqlState;
 use silt_core::past::Past;
 use silt_core::{Error, Result};
 use silt_history::past::catalog_to_query;
 use silt_history::snapshots::describe;
-use silt_log::Snapshot;
 use silt_query::QueryScope;
 use silt_statements::{checkpoint_as_of, refit_view};
 
 use super::Session;
 use super::variables::AS_OF;
 
+/// It has no catalog, so that an idle session keeps none in memory.
 pub(super) struct ChosenCheckpoint {
     text: String,
     checkpoint: Checkpoint,
-    catalog: Arc<Catalog>,
 }
 
 impl Session {
@@ -31,8 +30,9 @@ impl Session {
         let choosing = async {
             let (now, reader) = (server.engine.log().snapshot().await?.catalog, server.engine.reader());
             let kept = checkpoint_as_of(&now, text, zone)?;
-            let catalog = server.past_catalogs.read(reader.store(), reader.cores(), &kept.checkpoint).await?;
-            let chosen = ChosenCheckpoint { text: text.to_owned(), checkpoint: kept.checkpoint.clone(), catalog };
+            // A snapshot that cannot be read is refused at once.
+            server.past_catalogs.read(reader.store(), reader.cores(), &kept.checkpoint, now.clone()).await?;
+            let chosen = ChosenCheckpoint { text: text.to_owned(), checkpoint: kept.checkpoint.clone() };
             Ok((chosen, describe(&now.history, kept)))
         };
         let (chosen, described) = self.client.watch(choosing).await?;
@@ -54,9 +54,11 @@ impl Session {
             return Err(Error::invalid(SqlState::INVALID_PARAMETER, message)
                 .with_hint(format!("Set {AS_OF} again, or reset it.")));
         }
-        let mut past = Past::new(self.variables.query.role, &chosen.catalog, now);
-        let catalog = catalog_to_query(&mut past, refit_view);
-        let snapshot = Snapshot::of_checkpoint(chosen.checkpoint.lsn, Arc::new(catalog));
-        Ok(QueryScope { past: Some(Arc::new(past)), ..QueryScope::at(self.server.engine.reader().kept(snapshot)) })
+        let reader = self.server.engine.reader();
+        let reading = self.server.past_catalogs.read(reader.store(), reader.cores(), &chosen.checkpoint, now.clone());
+        let then = self.client.watch(reading).await?;
+        let mut past = Past::new(self.variables.query.role, &then.catalog, now);
+        let snapshot = then.snapshot(catalog_to_query(&mut past, refit_view));
+        Ok(QueryScope { past: Some(Arc::new(past)), ..QueryScope::at(reader.kept(snapshot)) })
     }
 }

@@ -51,7 +51,7 @@ use std::time::Duration;
 use silt_activity::{ClusterSessions, QueryHistory, SessionIdentity, SessionStatus, SessionTracker};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, NodeName, Result};
-use silt_history::past::PastCatalogs;
+use silt_history::PastCatalogs;
 use silt_host::stall::StallWatch;
 use silt_query::Engine;
 use silt_statements::SqlWriter;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use metrics::counter;
 use silt_core::catalog::{Catalog, Checkpoint};
-use silt_core::{Error, ErrorKind, Lsn, ObjectName, Result};
+use silt_core::{Error, ErrorKind, Lsn, ObjectName, Result, TableId};
 use silt_log::Snapshot;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,6 +45,23 @@ fn newest_checkpoint(catalog: &Catalog) -> Option<Lsn> {
     let last =
         catalog.checkpoint.as_ref().map(|last| last.lsn).filter(|lsn| catalog.history.checkpoints.contains_key(lsn));
     catalog.open_checkpoint.or(last).filter(|_| catalog.history.retention_ms > 0)
+}
+
+/// A catalog in which one table can be read as it was `then`. Hundreds of rollups may be loading, each from another checkpoint, so it keeps
+/// nothing else of that time in memory.
+fn with_only(table: TableId, then: &Catalog, now: &Catalog) -> Catalog {
+    let table = then.tables.get(&table).into_iter();
+    let tablets = table.clone().flat_map(|table| then.tablets_of(table));
+    Catalog {
+        tables: table.map(|table| (table.id, table.clone())).collect(),
+        tablets: tablets.map(|tablet| (tablet.id, tablet.clone())).collect(),
+        names: <_>::default(),
+        annotations: <_>::default(),
+        retired: <_>::default(),
+        access: now.access.clone(),
+        history: now.history.clone(),
+        ..then.clone()
+    }
 }
 
 impl Upkeep {
@@ -163,9 +180,15 @@ impl Upkeep {
         let folder = self.folder();
         let newest = timeout(LIST_TIMEOUT, folder.newest(now.catalog())).await.map_err(Error::retry)??;
         let Some((last, checkpoint)) = newest else { return Ok(None) };
-        let catalog = self.context.past_catalogs.read(reader.store(), reader.cores(), &checkpoint).await?;
-        let then = reader.kept(Snapshot::of_checkpoint(checkpoint.lsn, catalog));
+        // The wait for a turn at decoding may be long, and must not hold the horizon back.
+        drop(now);
         let definition = &self.recipe.definition;
+        let catalogs = &self.context.past_catalogs;
+        let whole = catalogs.read(reader.store(), reader.cores(), &checkpoint, reader.latest_catalog()).await?;
+        let catalog = with_only(definition.table, &whole.catalog, &reader.latest_catalog());
+        drop(whole);
+        let then = reader.kept(Snapshot::of_checkpoint(checkpoint.lsn, Arc::new(catalog)));
+        let (now, _) = self.snapshot().await?;
         let parts = parts_at(reader, &now, definition).await?;
         drop(now);
         if !PlainDifference::between(&*parts_at(reader, &then, definition).await?, &parts).beats_a_build_of(&parts) {
