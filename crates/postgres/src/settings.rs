@@ -25,6 +25,6 @@ silt_core::settings! {
         /// A client that reads none of its results for this long is disconnected, which frees its query.
         pub send_timeout: Duration = Duration::from_secs(600),
         /// How long open transactions have to finish when the node is shutting down.
-        pub drain_timeout: Duration = Duration::from_secs(20),
+        pub drain_timeout: Duration = Duration::from_secs(90),
     }
 }

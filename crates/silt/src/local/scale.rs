@@ -137,7 +137,8 @@ pub async fn drain_query_nodes(plan: &ClusterSpec, pool: &Tier, keep: u16) -> Re
 }
 
 fn drain_timeout(plan: &ClusterSpec) -> Duration {
-    Settings::default().with(&plan.overrides).unwrap_or_default().rosters.leave_timeout + DRAIN_GRACE
+    let Settings { rosters, postgres, .. } = Settings::default().with(&plan.overrides).unwrap_or_default();
+    rosters.leave_timeout.max(postgres.drain_timeout) + DRAIN_GRACE
 }
 
 pub fn check_delta_nodes(plan: &ClusterSpec, nodes: u16) -> Result<()> {
