@@ -34,6 +34,7 @@ fn delta_messages() {
         .request::<Ask<pack::Pack>>()
         .request::<AwaitIndexes>()
         .request::<AwaitLoad>()
+        .request::<crate::messages::IsDiskRefusing>()
         .envelope::<Batch>(staged::FORMAT)
         .envelope::<(Vec<silt_log::Record>, Lsn)>(tail::FORMAT)
         .check();

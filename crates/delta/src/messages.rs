@@ -308,3 +308,12 @@ impl Request for AwaitLoad {
     const LANE: Lane = Lane::Bulk;
     type Reply = ();
 }
+
+/// Asks whether the node is waiting for any key index that its disk does not take.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsDiskRefusing;
+
+impl Request for IsDiskRefusing {
+    const METHOD: &'static str = "delta.is_disk_refusing";
+    type Reply = bool;
+}

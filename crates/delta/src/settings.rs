@@ -8,6 +8,8 @@ use silt_core::settings::{GIB, MIB};
 pub(crate) const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause before the log or the object store is tried again.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How often a tablet that waits for a key index asks whether it is still needed.
+pub(crate) const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 silt_core::settings! {
     pub struct DeltaSettings {

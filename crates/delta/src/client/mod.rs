@@ -14,14 +14,16 @@ use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, File, Job, JobOutput, Load, Member, MemberState, Table};
-use silt_core::{ColumnId, Error, KeyHash, Lsn, Position, Result, TableId, TabletId};
+use silt_core::error::SqlState;
+use silt_core::{ColumnId, Error, ErrorKind, KeyHash, Lsn, Position, Result, TableId, TabletId};
 use silt_host::Host;
+use silt_host::rpc::CallError;
 
 pub use self::changes::{TableChanges, TabletOrigin};
 use self::replicas::Replicas;
 use crate::messages::{
     Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetGrowth, GetJobInput, GetMarkers, GetTail,
-    HasApplied, Locate, Stats, TabletRequest,
+    HasApplied, IsDiskRefusing, Locate, Stats, TabletRequest,
 };
 use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
@@ -206,12 +208,33 @@ impl DeltaClient {
 
     /// Waits, for at most `timeout`, until every replica that is up has the indexes of a job's output. Says whether
     /// they all have.
-    pub async fn await_indexes(&self, catalog: &Catalog, job: &Job, output: &JobOutput, timeout: Duration) -> bool {
+    ///
+    /// A replica whose disk does not take them would stand still at the swap. So this fails unless another is left that has them, and whose
+    /// disk refuses no other job's either. That is asked afterwards, or two jobs at once could each stop one of the two.
+    pub async fn await_indexes(
+        &self,
+        catalog: &Catalog,
+        job: &Job,
+        output: &JobOutput,
+        timeout: Duration,
+    ) -> Result<bool> {
         let request = AwaitIndexes { tablet: job.tablet, job: job.id, files: output.files.clone() };
         let names = catalog.tablets.get(&job.tablet).into_iter().flat_map(|tablet| &tablet.replicas);
         let up = names.filter_map(|name| catalog.members.get(name)).filter(|member| member.state == MemberState::Up);
-        let calls = up.map(|member| self.replicas.host.rpc.call(&member.rpc, &request, timeout)).collect_vec();
-        join_all(calls).await.iter().all(Result::is_ok)
+        let (up, rpc) = (up.collect_vec(), &self.replicas.host.rpc);
+        let replies = join_all(up.iter().map(|member| rpc.call(&member.rpc, &request, timeout)).collect_vec()).await;
+        let refusal = up.iter().zip(&replies).find_map(|(member, reply)| {
+            let Err(CallError::Refused(error)) = reply else { return None };
+            let is_of_disk = [SqlState::DISK_FULL, SqlState::IO_ERROR].map(ErrorKind::Invalid).contains(&error.kind);
+            is_of_disk.then(|| error.clone().context(&member.name))
+        });
+        let Some(refusal) = refusal else { return Ok(replies.iter().all(Result::is_ok)) };
+        for (member, reply) in up.iter().zip(&replies) {
+            if reply.is_ok() && rpc.call(&member.rpc, &IsDiskRefusing, timeout).await != Ok(true) {
+                return Ok(false);
+            }
+        }
+        Err(refusal)
     }
 
     /// Waits, for at most `timeout`, until one node has the indexes of the tablets that a bulk load has placed on it.

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use silt_core::catalog::{Catalog, File, KeyIndex, Retired};
+use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Extent, Result, Schema};
 use silt_host::{ByteBudget, Host, Reservation, disk};
 use silt_part::index::{IndexReader, PageBudget, Source};
@@ -295,7 +296,12 @@ enum DownloadFailure {
 impl DownloadFailure {
     fn into_error(self) -> Error {
         match self {
-            Self::Disk(error) => error.into(),
+            Self::Disk(error) => {
+                let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+                let message = format!("the node's disk does not take a key index: {error}");
+                Error::invalid(if is_full { SqlState::DISK_FULL } else { SqlState::IO_ERROR }, message)
+                    .with_hint("Give the delta nodes larger disks, add delta nodes, or drop a large table.")
+            }
             Self::Object(error) => error,
         }
     }

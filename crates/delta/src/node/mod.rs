@@ -146,7 +146,7 @@ impl DeltaNode {
                 biased;
                 never = log.keep_reporting(|| node.report(&member)) => never,
                 never = health::run(&node, &log) => never,
-                never = node.workers.run(&node.host.cores) => never,
+                never = node.workers.run(&node.host.cores, |it| node.check_worth_waiting(&log, it.table, it.id)) => never,
                 never = rehydrations::run(&node, &log) => never,
                 never = departures::run(&node, &log) => never,
                 never = catch_up::find_end(&node, &log) => never,

@@ -17,11 +17,14 @@ use roaring::RoaringBitmap;
 use silt_core::catalog::{self, Catalog, Checkpoint, File};
 use silt_core::{ErrorKind, Extent, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
+use tokio::time::timeout;
 
 use super::bitmaps::BitmapDownload;
+use super::indexes::Download;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::checkpoint::spans::PackSpan;
 use crate::checkpoint::{Manifest, StoredTablet, pack};
+use crate::settings::DOWNLOAD_CHECK_INTERVAL;
 use crate::tablet::image::{Items, Stream};
 use crate::tablet::{DeltaTablet, Tombstones};
 
@@ -56,18 +59,21 @@ pub async fn restore(
     let held = state.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
 
     let files = held.iter().flat_map(|tablet| tablet.files.values()).collect_vec();
-    let schemas =
-        held.iter().flat_map(|tablet| tablet.files.values().map(|_| &state.catalog.tables[&tablet.table].schema));
-    let downloads = files.iter().zip(schemas).map(|(file, schema)| node.indexes.want_for(file, schema)).collect_vec();
+    let of_files = held.iter().flat_map(|&tablet| tablet.files.values().map(move |file| (&**tablet, file)));
+    let downloads = of_files
+        .map(|(tablet, file)| (tablet, Ok(node.indexes.want_for(file, &state.catalog.tables[&tablet.table].schema))));
+    let mut downloads = downloads.collect_vec();
     let mut published = published(node, &files).await?.into_iter();
+    until_downloaded(node, log, &mut downloads).await;
     let mut opened = BTreeMap::new();
     let owners = held.iter().flat_map(|tablet| tablet.files.values().map(|_| &tablets[&tablet.id])).collect_vec();
-    for ((file, download), stored) in files.iter().zip(&downloads).zip(owners) {
+    for ((file, (_, download)), stored) in files.iter().zip(downloads).zip(owners) {
         let tombstones = match published.next().expect("there is one for each") {
             Err(damage) => substitute(node, log, file, stored).await?.map(Tombstones::after).ok_or(damage),
             sound => sound,
         };
-        opened.insert(file.id, download.finished().await.and_then(|index| Ok((index, tombstones?))));
+        let index = download.and_then(|download| download.outcome().expect("it has been waited for"));
+        opened.insert(file.id, index.and_then(|index| Ok((index, tombstones?))));
     }
 
     let (mut rebuilt, mut mailboxes, mut wanted) = (BTreeMap::new(), Vec::new(), Vec::new());
@@ -107,6 +113,26 @@ pub async fn restore(
     });
     try_join_all(finishing.collect_vec()).await?;
     Ok((Catalog::clone(&state.catalog), rebuilt))
+}
+
+/// Waits until each download has ended, or has been replaced by the reason why its tablet need not wait. Those let go of the room
+/// that they have on the disk, which the others may be waiting for.
+async fn until_downloaded(
+    node: &DeltaState,
+    log: &impl LogFeed,
+    downloads: &mut [(&catalog::Tablet, Result<Arc<Download>>)],
+) {
+    for next in 0..downloads.len() {
+        while let Ok(download) = downloads[next].1.clone()
+            && timeout(DOWNLOAD_CHECK_INTERVAL, download.finished()).await.is_err()
+        {
+            for (tablet, download) in downloads.iter_mut().filter(|_| node.indexes.is_disk_refusing()) {
+                if let Err(error) = node.check_worth_waiting(log, tablet.table, tablet.id) {
+                    *download = Err(error);
+                }
+            }
+        }
+    }
 }
 
 /// Begins to fetch the tombstones that a copy's files are born with.

@@ -16,7 +16,7 @@ use crate::checkpoint::StoredTablet;
 use crate::checkpoint::pack::Pack;
 use crate::messages::{
     Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetChanges, GetDeadRows, GetGrowth, GetJobInput,
-    GetMarkers, GetTail, HasApplied, Locate, Stats, TabletRequest,
+    GetMarkers, GetTail, HasApplied, IsDiskRefusing, Locate, Stats, TabletRequest,
 };
 use crate::tablet::{Copies, DeltaTablet};
 
@@ -42,6 +42,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, reached);
     routes.on(node, await_indexes);
     routes.on(node, await_load);
+    routes.on(node, |node, IsDiskRefusing| async move { Ok(node.indexes.is_disk_refusing()) });
     routes.on(node, pack);
 }
 

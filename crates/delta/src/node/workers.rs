@@ -15,12 +15,13 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
-use silt_core::Lsn;
+use silt_core::{Lsn, Result};
 use silt_host::{ByteBudget, Cores};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::backlogs::Backlogs;
 use super::mailbox::{Mailbox, Stop};
+use crate::settings::DOWNLOAD_CHECK_INTERVAL;
 
 /// Less work than this is not worth waking another thread for.
 const BYTES_PER_WORKER: usize = 256 << 10;
@@ -134,7 +135,8 @@ impl Workers {
         }
     }
 
-    pub async fn run(self: &Arc<Self>, cores: &Cores) -> Infallible {
+    /// A mailbox that waits for a download is given up if `check_wait` fails for it.
+    pub async fn run(self: &Arc<Self>, cores: &Cores, check_wait: impl Fn(&Mailbox) -> Result<()>) -> Infallible {
         let worker = |_| async move {
             loop {
                 self.work_came.notified().await;
@@ -145,7 +147,7 @@ impl Workers {
         let workers = join_all((0..(2 * cores.background_threads()).min(MAX_WORKERS)).map(worker));
         tokio::select! {
             biased;
-            never = self.resume_stalled() => never,
+            never = self.resume_stalled(&check_wait) => never,
             never = self.run_flush_timer() => never,
             _ = workers => unreachable!("workers never end"),
         }
@@ -185,17 +187,22 @@ impl Workers {
         }
     }
 
-    async fn resume_stalled(&self) -> Infallible {
+    async fn resume_stalled(&self, check_wait: &impl Fn(&Mailbox) -> Result<()>) -> Infallible {
         let mut waits = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
                 Some(mailbox) = waits.next() => self.schedule(vec![mailbox], 0),
                 () = self.mailbox_stalled.notified() => {
-                    waits.extend(self.stalled.lock().drain(..).map(|(mailbox, download)| async move {
+                    waits.extend(self.stalled.lock().drain(..).map(|(mailbox, mut download)| async move {
                         let _waiting = self.waiting.reserve(1);
                         // The swap itself meets any error.
-                        download.await;
+                        while tokio::time::timeout(DOWNLOAD_CHECK_INTERVAL, &mut download).await.is_err() {
+                            if let Err(error) = check_wait(&mailbox) {
+                                mailbox.fail(error);
+                                break;
+                            }
+                        }
                         mailbox
                     }));
                 }

@@ -49,7 +49,7 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
     };
     let (have_indexes, are_warm) =
         futures::join!(delta.await_indexes(&catalog, job, output, settings.index_timeout), readers);
-    if have_indexes && are_warm {
+    if have_indexes? && are_warm {
         return Ok(());
     }
     // Someone is not ready. The last byte of each thing that was written tells whether the store is to blame.
