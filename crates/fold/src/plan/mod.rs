@@ -9,6 +9,7 @@ pub mod compaction;
 pub mod garbage;
 pub mod horizon;
 pub mod jobs;
+pub mod key_room;
 pub mod placement;
 pub mod rosters;
 pub mod split;

@@ -9,6 +9,8 @@
 //! Nothing is remembered between the steps. A list that is too long *is* a move in progress, for any scheduler to
 //! finish. The replica that is to go is put first in it. [`balance`](super::balance) says which moves are worth making.
 //!
+//! A move waits until the new node has [room for the tablet's keys](super::key_room).
+//!
 //! Zones come before balance: a tablet's replicas are in one zone only while no node of another is up.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +20,7 @@ use silt_core::catalog::{Catalog, Tablet};
 use silt_core::{NodeName, TabletId};
 
 use super::balance::{Scale, Weight};
+use super::key_room::{KeyMemory, KeyRoom, TabletKeys};
 use crate::FoldSettings;
 
 pub const REPLICAS: usize = 2;
@@ -37,6 +40,7 @@ pub struct TabletActivity {
     pub changes_per_second: BTreeMap<TabletId, f64>,
     /// Those that must not be moved merely for balance.
     pub resting: BTreeSet<TabletId>,
+    pub keys: KeyMemory,
 }
 
 /// New lists of replicas for the tablets that need them.
@@ -54,11 +58,13 @@ pub fn moves(
     // The heaviest are placed first, and the light ones fill the gaps that they leave.
     tablets.sort_by(|(_, a), (_, b)| scale.overlap(*b, *b).total_cmp(&scale.overlap(*a, *a)));
 
+    let keys = &activity.keys;
+    let empty = |node| NodeLoad { room: keys.nodes.get(node).copied(), ..NodeLoad::default() };
     let mut loads =
-        Loads { nodes: delta_nodes.up.iter().map(|node| (node, NodeLoad::default())).collect(), scale, catalog };
+        Loads { nodes: delta_nodes.up.iter().map(|node| (node, empty(node))).collect(), scale, catalog, keys };
     for &(tablet, weight) in &tablets {
         for node in delta_nodes.keepers(tablet) {
-            loads.add(node, weight, !has_caught_up(tablet.id, node));
+            loads.add(node, tablet, weight, !has_caught_up(tablet.id, node));
         }
     }
     // Balance is judged only when the last moves have ended, and every node that is to stay can take its share.
@@ -72,7 +78,7 @@ pub fn moves(
         let is_ready = |node: &&NodeName| delta_nodes.up.contains(*node) && has_caught_up(tablet.id, node);
         if keepers.len() < REPLICAS {
             let Some(newcomer) = loads.newcomer(tablet, &keepers, weight, settings) else { continue };
-            loads.add(newcomer, weight, true);
+            loads.add(newcomer, tablet, weight, true);
             let leavers = tablet.replicas.iter().filter(|node| !keepers.contains(node));
             moves.push((tablet.id, leavers.chain(keepers.iter().copied()).chain([newcomer]).cloned().collect()));
         } else if tablet.replicas.len() > REPLICAS && keepers.iter().all(is_ready) {
@@ -100,6 +106,7 @@ impl DeltaNodes {
 struct NodeLoad {
     weight: Weight,
     catching_up: usize,
+    room: Option<KeyRoom>,
 }
 
 /// Of the nodes that are up, as they will be when every move has ended.
@@ -107,11 +114,18 @@ struct Loads<'a> {
     nodes: BTreeMap<&'a NodeName, NodeLoad>,
     scale: Scale,
     catalog: &'a Catalog,
+    keys: &'a KeyMemory,
 }
 
 impl<'a> Loads<'a> {
-    fn add(&mut self, node: &NodeName, weight: Weight, is_catching_up: bool) {
+    fn keys_of(&self, tablet: &Tablet) -> TabletKeys {
+        self.keys.tablets.get(&tablet.id).copied().unwrap_or_default()
+    }
+
+    fn add(&mut self, node: &NodeName, tablet: &Tablet, weight: Weight, is_catching_up: bool) {
+        let keys = self.keys_of(tablet);
         if let Some(load) = self.nodes.get_mut(node) {
+            load.room.iter_mut().for_each(|room| room.add(keys, is_catching_up));
             load.weight += weight;
             load.catching_up += usize::from(is_catching_up);
         }
@@ -133,7 +147,7 @@ impl<'a> Loads<'a> {
         others.iter().any(|other| self.catalog.are_in_one_zone(node, other))
     }
 
-    /// The lightest node that lacks the tablet, and if possible one outside the zones of the replicas that are `staying`.
+    /// The lightest node that lacks the tablet and has room for it, and if possible one outside the zones of the replicas that are `staying`.
     fn newcomer(
         &self,
         tablet: &Tablet,
@@ -142,8 +156,10 @@ impl<'a> Loads<'a> {
         settings: &FoldSettings,
     ) -> Option<&'a NodeName> {
         let candidates = self.ranked_for(weight).filter(|node| !tablet.replicas.contains(node));
-        let lightest = candidates.min_by_key(|node| self.shares_a_zone(node, staying))?;
-        (self.nodes[lightest].catching_up < settings.max_moves_per_node).then_some(lightest)
+        let (keys, pressure_ratio) = (self.keys_of(tablet), self.catalog.folding.then_some(settings.pressure_ratio));
+        let has_room = |node: &NodeName| self.nodes[node].room.is_none_or(|room| room.fits(keys, pressure_ratio));
+        let lightest = candidates.min_by_key(|node| (self.shares_a_zone(node, staying), !has_room(node)))?;
+        (has_room(lightest) && self.nodes[lightest].catching_up < settings.max_moves_per_node).then_some(lightest)
     }
 
     /// If the tablet is worth moving, counts it as moved, and says from which node to which.
@@ -166,7 +182,7 @@ impl<'a> Loads<'a> {
         let (from, to) =
             self.ranked_for(weight).rev().filter(|node| tablet.replicas.contains(node)).find_map(move_from)?;
         self.nodes.get_mut(from)?.weight -= weight;
-        self.add(to, weight, true);
+        self.add(to, tablet, weight, true);
         Some((from, to))
     }
 }

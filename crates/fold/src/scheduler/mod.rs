@@ -12,6 +12,7 @@ mod history;
 mod horizon;
 mod inquiries;
 mod kept_objects;
+mod key_sizes;
 mod loads;
 mod lost_objects;
 mod monitor;
@@ -73,13 +74,14 @@ impl Scheduler {
             let context = Context { store: checked.store.writing_with(&permit), ..checked.clone() };
             let housekeeping = Housekeeping::default();
             let traffic = Traffic::default();
+            let key_sizes = key_sizes::KeySizes::default();
             let collector = Collector::new(&context);
             let uploads = async {
                 // These have other nodes write, under names that no other log uses. If the store is away they begin
                 // all the same, so that their failures are reported.
                 timeout(lease.longest_watch(), permit.granted()).await.ok();
                 futures::join!(
-                    rewrites::run(&context, &self.requests, &traffic),
+                    rewrites::run(&context, &self.requests, &traffic, &key_sizes),
                     checkpoints::run(&context, &housekeeping)
                 )
             };
@@ -91,7 +93,7 @@ impl Scheduler {
                     collector.run(&housekeeping),
                     loads::run(&context, &collector),
                     cluster_tasks::run(&context),
-                    placement::run(&context, &traffic),
+                    placement::run(&context, &traffic, &key_sizes),
                     rosters::run(&context, &roster_settings),
                     fence.keep_objections(),
                 )

@@ -7,9 +7,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Lsn, NodeName, Result, TabletId};
-use silt_log::{Maintenance, Snapshot};
+use silt_log::{Maintenance, Reports, Snapshot};
 use tokio::time::{Instant, sleep};
 
+use super::key_sizes::KeySizes;
 use super::note_failure;
 use super::traffic::Traffic;
 use crate::plan::placement::{self, DeltaNodes, REPLICAS, TabletActivity};
@@ -25,6 +26,7 @@ type ReadySince = BTreeMap<TabletId, (Lsn, Instant)>;
 /// What keeps tablets from being moved back and forth for balance.
 struct Balancing<'a> {
     traffic: &'a Traffic,
+    key_sizes: &'a KeySizes,
     started: Instant,
     judged: Instant,
     /// When each tablet last gained a replica, since the fleet has had these nodes.
@@ -33,7 +35,13 @@ struct Balancing<'a> {
 }
 
 impl Balancing<'_> {
-    fn activity(&mut self, catalog: &Catalog, fleet: &DeltaNodes, settings: &FoldSettings) -> TabletActivity {
+    fn activity(
+        &mut self,
+        catalog: &Catalog,
+        fleet: &DeltaNodes,
+        reports: &Reports,
+        settings: &FoldSettings,
+    ) -> TabletActivity {
         let nodes = BTreeSet::from_iter(fleet.up.union(&fleet.expected).cloned());
         self.moved.retain(|_, at| nodes == self.nodes && at.elapsed() < settings.move_cooldown);
         self.nodes = nodes;
@@ -44,15 +52,19 @@ impl Balancing<'_> {
         } else {
             self.moved.keys().copied().collect()
         };
-        TabletActivity { changes_per_second: self.traffic.changes_per_second(), resting }
+        TabletActivity {
+            changes_per_second: self.traffic.changes_per_second(),
+            resting,
+            keys: self.key_sizes.memory(catalog, reports),
+        }
     }
 }
 
-pub(super) async fn run(context: &Context, traffic: &Traffic) {
+pub(super) async fn run(context: &Context, traffic: &Traffic, key_sizes: &KeySizes) {
     let (mut down_since, mut ready_since, mut settled) = Default::default();
     let now = Instant::now();
     let mut balancing =
-        Balancing { traffic, started: now, judged: now, moved: BTreeMap::new(), nodes: BTreeSet::new() };
+        Balancing { traffic, key_sizes, started: now, judged: now, moved: BTreeMap::new(), nodes: BTreeSet::new() };
     loop {
         sleep(context.settings.scheduler_interval).await;
         if let Err(error) = place(context, &mut down_since, &mut ready_since, &mut settled, &mut balancing).await {
@@ -97,7 +109,8 @@ async fn place(
             || reached.get(node).is_some_and(|ids| ids.contains(&tablet))
     };
 
-    let activity = balancing.activity(catalog, &fleet, settings);
+    let reports = log.reports().await?;
+    let activity = balancing.activity(catalog, &fleet, &reports, settings);
     let (drops, mut moves): (Vec<_>, Vec<_>) = placement::moves(catalog, &fleet, &activity, has_caught_up, settings)
         .into_iter()
         .partition(|(tablet, replicas)| replicas.len() < catalog.tablets[tablet].replicas.len());
@@ -109,7 +122,6 @@ async fn place(
     // have ended or been saved, and in any case for one round, in which their pins are reported.
     let earlier = std::mem::take(ready_since);
     if !drops.is_empty() {
-        let reports = log.reports().await?;
         let is_free = |&(lsn, since): &(Lsn, Instant)| {
             reports.complete && reports.oldest_pin.into_iter().chain(catalog.oldest_unsaved_pin()).all(|pin| pin >= lsn)
                 || since.elapsed() >= settings.max_pin_age_under_pressure

@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::active_set::ActiveSet;
 use super::inquiries::{Inquiries, Observation};
+use super::key_sizes::KeySizes;
 use super::monitor::TabletMonitor;
 use super::traffic::Traffic;
 use super::vacuums::Vacuums;
@@ -29,10 +30,11 @@ use crate::plan::jobs::{JobOrder, JobPlanner, PlanStats, can_finish_split};
 use crate::plan::split;
 use crate::runner::{HasJob, RunJob};
 
-pub(super) async fn run(context: &Context, requests: &FoldRequests, traffic: &Traffic) {
+pub(super) async fn run(context: &Context, requests: &FoldRequests, traffic: &Traffic, key_sizes: &KeySizes) {
     let mut rewrites = Rewrites {
         context,
         traffic,
+        key_sizes,
         monitors: BTreeMap::new(),
         active: ActiveSet::default(),
         folded_through: None,
@@ -63,6 +65,7 @@ pub(super) async fn run(context: &Context, requests: &FoldRequests, traffic: &Tr
 struct Rewrites<'a> {
     context: &'a Context,
     traffic: &'a Traffic,
+    key_sizes: &'a KeySizes,
     monitors: BTreeMap<TabletId, TabletMonitor>,
     active: ActiveSet,
     /// As of the last `CHECKPOINT`.
@@ -182,6 +185,7 @@ impl Rewrites<'_> {
             if Arc::ptr_eq(latest, &tablet) {
                 known.insert(id);
             }
+            self.key_sizes.note(id, &stats, at);
             match self.monitors.get_mut(&id) {
                 Some(monitor) => {
                     self.traffic.note(id, monitor.changes_until(&stats));
