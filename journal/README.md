@@ -428,6 +428,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [C-11: A second `TRUNCATE` ends the undo of the first](bugs/c-11-a-repeated-truncate.md)
 - [C-12: `COPY` merges partitions, and guesses a delimiter](bugs/c-12-copy-guesses.md)
 - [C-14: A lost file is never made again, and the log that has its rows is deleted](bugs/c-14-a-lost-file-is-not-made-again.md)
+- [C-19: A node that dies just after a shrink stops dashboards](bugs/c-19-a-loss-just-after-a-shrink.md)
+- [T-1: Idle sessions with `silt.as_of` take a query node past its memory](bugs/t-1-idle-readers-of-the-past.md)
+- [T-2: A restart with hundreds of materialized views passes `--memory`](bugs/t-2-a-restart-with-many-views.md)
+- [T-3: Writes that spill to a hung disk stop their node's other statements](bugs/t-3-writes-that-spill-to-a-hung-disk.md)
+- [C-22: Key indexes fill both replicas' disks, and a drop does not free them](bugs/c-22-key-indexes-fill-the-disks.md)
+- [A-275: A query node that stops cuts transactions off after 20 s](bugs/a-275-a-short-drain.md)
+- [A-277: A steep shrink takes the delta nodes that stay past their memory](bugs/a-277-a-steep-shrink-of-delta-nodes.md)
 - [C-24: A run that wakes after `DROP SOURCE` leaves a slot or a publication](bugs/c-24-slot-left-after-drop-source.md)
 - [C-26: A copy starts over at any failure](bugs/c-26-a-copy-starts-over.md)
 - [I-1, A-258, A-261 and C-2: what Debezium's records do not tell](bugs/i-1-what-records-do-not-tell.md)
