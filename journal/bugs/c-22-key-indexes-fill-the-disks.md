@@ -4,7 +4,7 @@
 
 **Cause.** A job swapped although no replica could store its indexes. Both then stood still at that entry, and so never reached the drop.
 
-**Fix.** If a replica's disk refuses, the job swaps only if another has the indexes and is refusing no others. Otherwise it fails with `53100`. The rows stay in the delta, whose budget refuses writers in the end.
+**Fix.** If a replica's disk is full, the job swaps only if another has the indexes and is refusing no others. Otherwise it fails, and `CHECKPOINT` says why. The rows stay in the delta, whose budget refuses writers in the end.
 A node can still meet indexes that do not fit, as after a restart on a smaller disk. So while its disk refuses any, it stops waiting for those of a table that has been dropped or truncated.
 
 **Not built.** Reading an index's pages from the store would need no disk, but each write would wait for a request for each file.

@@ -109,7 +109,10 @@ fn a_read_does_not_wait_for_a_full_disk_and_the_budget_holds_when_no_replica_can
 #[test]
 fn replicas_that_wait_for_the_store_are_not_up_and_are_not_lost() {
     simulate(async {
-        let mut cluster = Cluster::start(0, ClusterSettings::default()).await;
+        // A job that waited to hear of the full disks would not swap.
+        let mut settings = ClusterSettings::default();
+        settings.fold.index_timeout = std::time::Duration::ZERO;
+        let mut cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
         table.write(&cluster, &upserts(0..100)).await;
         // A moment of full disks keeps the index from both replicas until the store has gone away.

@@ -209,7 +209,7 @@ impl DeltaClient {
     /// Waits, for at most `timeout`, until every replica that is up has the indexes of a job's output. Says whether
     /// they all have.
     ///
-    /// A replica whose disk does not take them would stand still at the swap. So this fails unless another is left that has them, and whose
+    /// A replica whose disk has no room for them would stand still at the swap. So this fails unless another is left that has them, and whose
     /// disk refuses no other job's either. That is asked afterwards, or two jobs at once could each stop one of the two.
     pub async fn await_indexes(
         &self,
@@ -225,8 +225,9 @@ impl DeltaClient {
         let replies = join_all(up.iter().map(|member| rpc.call(&member.rpc, &request, timeout)).collect_vec()).await;
         let refusal = up.iter().zip(&replies).find_map(|(member, reply)| {
             let Err(CallError::Refused(error)) = reply else { return None };
-            let is_of_disk = [SqlState::DISK_FULL, SqlState::IO_ERROR].map(ErrorKind::Invalid).contains(&error.kind);
-            is_of_disk.then(|| error.clone().context(&member.name))
+            let is_full = error.kind == ErrorKind::Invalid(SqlState::DISK_FULL);
+            let remedy = "give the delta nodes larger disks, add some, or drop a large table";
+            is_full.then(|| Error::retry(format!("{} has no room for more key indexes: {remedy}", member.name)))
         });
         let Some(refusal) = refusal else { return Ok(replies.iter().all(Result::is_ok)) };
         for (member, reply) in up.iter().zip(&replies) {

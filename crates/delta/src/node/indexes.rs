@@ -300,7 +300,6 @@ impl DownloadFailure {
                 let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
                 let message = format!("the node's disk does not take a key index: {error}");
                 Error::invalid(if is_full { SqlState::DISK_FULL } else { SqlState::IO_ERROR }, message)
-                    .with_hint("Give the delta nodes larger disks, add delta nodes, or drop a large table.")
             }
             Self::Object(error) => error,
         }
