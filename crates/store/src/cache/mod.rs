@@ -11,6 +11,7 @@ mod directory;
 mod saving;
 mod scrub;
 mod segment;
+mod slowness;
 mod spill;
 mod threads;
 

@@ -1,7 +1,8 @@
 //! The cache's disk tier: a log of [segments](super::segment), which outlives the process.
 //!
 //! Nothing here can fail a query: a write that the disk refuses or cannot keep up with is dropped, and a bad read is a miss.
-//! So is a read that takes seconds, and the disk then goes unused until that read has returned. Nothing is written that
+//! So is a read that takes seconds, and the disk then goes unused until that read has returned. A [slow one](super::slowness) goes unused too.
+//! Nothing is written that
 //! would take the disk's [headroom](silt_host::disk).
 //!
 //! A key is stored with the build's versions, so no other release finds its value. One that does not *last* is also stored
@@ -24,11 +25,12 @@ use parking_lot::Mutex;
 use silt_core::Result;
 use silt_core::version::{DATA_VERSION, PROTOCOL_VERSION};
 use silt_host::{ByteBudget, Reservation};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::directory::{Directory, WriteCause};
 use super::segment::{self, OpenSegment, SegmentFolder};
+use super::slowness::DiskSlowness;
 use super::threads::DiskThreads;
 use super::{CacheKey, CacheSettings, Cached};
 
@@ -56,6 +58,7 @@ pub(super) struct Spill<K, V> {
     readers: DiskThreads,
     /// Counts the reads that have timed out, and have still not returned.
     late_reads: ByteBudget,
+    slowness: Mutex<DiskSlowness>,
 }
 
 impl<K: CacheKey, V: Cached> Spill<K, V> {
@@ -87,6 +90,7 @@ impl<K: CacheKey, V: Cached> Spill<K, V> {
             queue,
             readers: DiskThreads::new(READING_THREADS)?,
             late_reads: ByteBudget::default(),
+            slowness: Mutex::default(),
         });
         let weak = Arc::downgrade(&spill);
         std::thread::Builder::new().name("disk-cache".into()).spawn(move || Self::write_queued(&weak, queued))?;
@@ -121,7 +125,7 @@ impl<K: CacheKey, V: Cached> Spill<K, V> {
         let stored_key = self.stored_key(&key);
         let is_written = self.directory.lock().touch(xxh3_64(&stored_key)).is_some();
         let room = self.waiting_bytes.reserve(0);
-        if is_written || self.is_hung() || !room.try_grow(segment::room_bytes(value.weight_bytes())) {
+        if is_written || self.is_unused() || !room.try_grow(segment::room_bytes(value.weight_bytes())) {
             return;
         }
         if let Entry::Vacant(entry) = self.waiting.lock().entry(stored_key) {
@@ -140,7 +144,7 @@ impl<K: CacheKey, V: Cached> Spill<K, V> {
 
     /// Returns how much of the disk the value took, or `None` if the disk takes nothing just now. It blocks.
     pub fn write(&self, key: &K, value: &V, cause: WriteCause) -> Option<u64> {
-        if self.is_hung() {
+        if self.is_unused() {
             return None;
         }
         let stored_key = self.stored_key(key);
@@ -172,19 +176,29 @@ impl<K: CacheKey, V: Cached> Spill<K, V> {
             return Some(value.clone());
         }
         let hash = xxh3_64(&key);
-        let place = self.directory.lock().touch(hash).filter(|_| !self.is_hung())?;
+        let place = self.directory.lock().touch(hash).filter(|_| !self.is_unused())?;
         let this = self.clone();
-        let mut reading = self.readers.spawn_blocking(move || this.segments.read_record(place).ok());
+        let mut reading = self.readers.spawn_blocking(move || {
+            let began = Instant::now();
+            // It may have been in the queue behind the reads that showed the disk to be slow.
+            if this.slowness.lock().is_resting(began) {
+                return None;
+            }
+            let record = this.segments.read_record(place);
+            this.slowness.lock().note_read(began, Instant::now());
+            Some(record)
+        });
         let Ok(record) = timeout(READ_TIMEOUT, &mut reading).await else {
-            if !self.is_hung() {
+            if !self.is_unused() {
                 tracing::warn!("doing without the disk cache until its disk answers");
             }
             let late = self.late_reads.reserve(1);
             tokio::spawn(async move { drop((reading.await, late)) });
             return None;
         };
+        let record = record.ok().flatten()?;
         counter!("silt_cache_disk_read_bytes_total").increment(place.length.into());
-        let value = record.ok()?.and_then(|record| V::decode(segment::value_of(&record, &key)?).ok());
+        let value = record.ok().and_then(|record| V::decode(segment::value_of(&record, &key)?).ok());
         if value.is_none() {
             counter!("silt_cache_disk_bad_reads_total").increment(1);
             self.directory.lock().remove(hash, place.segment);
@@ -192,8 +206,8 @@ impl<K: CacheKey, V: Cached> Spill<K, V> {
         value
     }
 
-    fn is_hung(&self) -> bool {
-        self.late_reads.used_bytes() > 0
+    fn is_unused(&self) -> bool {
+        self.late_reads.used_bytes() > 0 || self.slowness.lock().is_resting(Instant::now())
     }
 
     /// The encoding of the key itself, if this process could have stored it so.
