@@ -18,6 +18,11 @@ impl RollupKey {
         Self { view, meaning: xxh3_128(&meaning.expect("writing to memory cannot fail")) }
     }
 
+    /// Whether Silt made it by itself. The ids of those count down from the highest, and those of views count up.
+    pub fn is_automatic(self) -> bool {
+        self.view > u64::MAX / 2
+    }
+
     /// What its homes are chosen by.
     pub fn hash(self) -> u64 {
         self.meaning as u64

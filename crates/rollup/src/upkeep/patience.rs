@@ -18,7 +18,7 @@ pub(super) const MAX_PATIENCE: Duration = Duration::from_secs(10);
 /// The CPU that a scan takes to start, and for each row. The first is high because a table that rollups serve has few of its chunks cached.
 const SCAN_START: Duration = Duration::from_millis(20);
 const SCAN_NANOS_PER_ROW: u64 = 4;
-/// A rollup of a table with so few rows in files is always used, so that a view can be tried on a sample.
+/// A view's rollup of a table with so few rows in files is always used, so that it can be tried on a sample.
 const FEW_ROWS: u64 = 1 << 20;
 
 impl Upkeep {
@@ -31,7 +31,7 @@ impl Upkeep {
         let mut began = Instant::now();
         sleep(MIN_PATIENCE).await;
         let stored_rows = self.context.stored_rows(self.recipe.definition.table);
-        if stored_rows <= FEW_ROWS {
+        if stored_rows <= FEW_ROWS && !self.key.is_automatic() {
             return std::future::pending().await;
         }
         let rows = (stored_rows as f64 * self.share_scanned(request).unwrap_or(1.0)) as u64;
