@@ -8,10 +8,13 @@
 //! Rehydrated tablets are a cache with a bound of its own, so an old snapshot never causes backpressure on writers. They
 //! keep no keys, which could not spill. Their tombstones get the memory that the live tablets' keys leave free. They are filled
 //! one at a time, and only the snapshot that was read last may pass the bound.
+//!
+//! Their chunks and key indexes share the disk with the live tablets', so they all give way when it refuses anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -28,7 +31,11 @@ use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::settings::UPKEEP_INTERVAL;
 
 /// A checkpoint may be kept for good, so its tablets are dropped once nobody has read them for this long.
-const MAX_IDLE: std::time::Duration = std::time::Duration::from_secs(300);
+const MAX_IDLE: Duration = Duration::from_secs(300);
+/// While chunks cannot spill, only those tablets stay that a query is still reading.
+const MAX_IDLE_WITHOUT_ROOM: Duration = Duration::from_secs(1);
+/// A rehydration fails once the disk has refused key indexes for this long, although the others have been dropped.
+const MAX_REFUSAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Rehydrations {
@@ -110,6 +117,10 @@ impl RehydrationState {
         Some(found)
     }
 
+    fn drop_idle(&mut self, max_idle: Duration) {
+        self.all.retain(|it| it.filled().is_none() || it.last_read.lock().elapsed() < max_idle);
+    }
+
     /// Drops those whose pins have ended, and then the coldest while there is too much.
     fn review(&mut self, catalog: &Catalog, most_bytes: u64, most_unspillable_bytes: u64) {
         let nearest = |pin: &Pin| pin.saved.clone().or_else(|| catalog.checkpoint.clone());
@@ -165,6 +176,24 @@ impl Rehydration {
         Ok(Rehydrated { mailboxes, size_bytes, unspillable_bytes })
     }
 
+    async fn fill_unless_refused(self: Arc<Self>, node: &Arc<DeltaState>, log: &impl LogFeed) {
+        let refused = async {
+            let mut had_room_at = Instant::now();
+            while had_room_at.elapsed() < MAX_REFUSAL {
+                sleep(MAX_REFUSAL / 8).await;
+                if !node.indexes.is_disk_refusing() {
+                    had_room_at = Instant::now();
+                }
+            }
+            Error::retry(format!("{} has no room on its disk for an old snapshot's key indexes", node.name))
+        };
+        tokio::select! {
+            biased;
+            () = self.clone().fill(node, log) => *self.last_read.lock() = Instant::now(),
+            error = refused => drop(self.outcome.set(Err(error))),
+        }
+    }
+
     fn is_sound(&self) -> bool {
         self.outcome
             .get()
@@ -184,11 +213,19 @@ pub async fn run(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infallible {
             // Half of the room is left for the one that is being filled.
             let room_bytes =
                 node.settings.unspillable_bytes.saturating_sub(node.status.lock().report.unspillable_bytes);
+            let is_disk_needed = node.indexes.is_disk_refusing() || node.is_out_of_memory();
+            let cannot_spill = node.status.lock().cannot_spill;
             // The dispatcher may be far from having read that a pin is saved, so this is the latest catalog.
             let mut state = state.lock();
+            if is_disk_needed {
+                state.drop_idle(Duration::ZERO);
+            } else if cannot_spill {
+                state.drop_idle(MAX_IDLE_WITHOUT_ROOM);
+            }
             state.review(&log.catalog(), node.settings.budget_bytes, room_bytes / 2);
             let count = state.unstarted.len().min(1 - filling.len());
-            filling.extend(state.unstarted.drain(..count).map(|rehydration| rehydration.fill(node, log)));
+            filling
+                .extend(state.unstarted.drain(..count).map(|rehydration| rehydration.fill_unless_refused(node, log)));
         }
         tokio::select! {
             biased;
