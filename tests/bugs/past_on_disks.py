@@ -99,7 +99,8 @@ def old_key_indexes_give_way_to_a_folds_control():
 # A-357
 
 
-def shrink_after_a_drop(waits_for_a_checkpoint):
+@contextlib.contextmanager
+def shrunk_after_a_drop(waits_for_a_checkpoint):
     """The table's key indexes fit on four nodes, and not on two. So it is dropped first."""
     with on_delta_disks("24m", "--delta-nodes", 4, "--delta-budget", "16MiB", "--set", RARE_CHECKPOINTS) as cluster:
         db, key = cluster.connect(), " || ".join(f"md5(g || '{letter}')" for letter in "abcd")
@@ -115,6 +116,11 @@ def shrink_after_a_drop(waits_for_a_checkpoint):
         time.sleep(4)  # A delta that is still half full would bring the next checkpoint forward.
         run(db, "DROP TABLE big", *["CREATE SNAPSHOT saved"] * waits_for_a_checkpoint)
         cluster.silt("scale", "--role", "delta", 2)
+        yield cluster, write
+
+
+def shrink_after_a_drop(waits_for_a_checkpoint):
+    with shrunk_after_a_drop(waits_for_a_checkpoint) as (cluster, write):
         outcome(patient(cluster, 5), "CREATE SNAPSHOT next")
         write("other", 0)
         outcome(patient(cluster, 25), "CHECKPOINT")
@@ -130,3 +136,10 @@ def saving_a_dropped_table_stops_no_other():
 @case
 def saving_a_dropped_table_stops_no_other_control():
     shrink_after_a_drop(True)
+
+
+@case
+def a_dropped_table_is_saved_although_its_key_indexes_no_longer_fit():
+    with shrunk_after_a_drop(False) as (cluster, _):
+        got = outcome(patient(cluster, 30), "CREATE SNAPSHOT next")
+        assert got == "CREATE SNAPSHOT", f"the next checkpoint gave {got}"
