@@ -4,7 +4,7 @@ use silt_core::change::Batch;
 use silt_formats::Record;
 
 use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
-use crate::runner::{HasJob, RemakeObjects, RunJob};
+use crate::runner::{HasJob, RemakeObjects, RunJob, VerifyObjects};
 
 #[test]
 fn fold_messages() {
@@ -12,6 +12,7 @@ fn fold_messages() {
         .request::<RunJob>()
         .request::<HasJob>()
         .request::<RemakeObjects>()
+        .request::<VerifyObjects>()
         .request::<WriteFiles>()
         .request::<FindDuplicates>()
         .request::<RemoveDuplicates>()

@@ -21,6 +21,7 @@ pub mod rewrite;
 pub mod runner;
 pub mod scheduler;
 mod settings;
+pub mod soundness;
 
 use std::sync::Arc;
 

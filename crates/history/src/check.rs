@@ -10,12 +10,12 @@ use silt_core::catalog::{File, Table, Tablet};
 use silt_core::{ChunkId, Error, ErrorKind, HashRange, KeyHash, ObjectName, Result};
 use silt_delta::checkpoint::{Manifest, SavedChunk, SavedTablet};
 use silt_fold::rewrite::{SortedBlock, file_run, sorted_block};
+use silt_fold::soundness::{Expected, expected_by};
 use silt_part::index::{Entry, IndexReader};
 use silt_store::Store;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::ObjectTransfer;
-use crate::soundness::{Expected, expected_by};
 
 /// Tablets are checked together until they have this many rows, each of which takes 16 bytes.
 const ROWS_AT_ONCE: u64 = 32 << 20;

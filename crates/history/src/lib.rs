@@ -21,7 +21,6 @@ pub mod past;
 mod past_catalogs;
 mod restore_point;
 pub mod snapshots;
-mod soundness;
 mod successor;
 mod table_copy;
 mod transfer;

@@ -126,11 +126,12 @@ fn failure(error: io::Error) -> Error {
     Error::Generic { store: "folder", source: error.into() }
 }
 
-/// Creates the object durably, and returns whether its name was free.
+/// Creates the object durably, and returns whether it got its name.
 fn create(
     root: &std::path::Path,
     target: &std::path::Path,
     payload: &PutPayload,
+    mode: &PutMode,
     unsynced: &Unsynced,
 ) -> io::Result<bool> {
     let draft = root.join(format!("{DRAFT_PREFIX}{}", Random::from_os().next_u64()));
@@ -140,6 +141,9 @@ fn create(
         file.sync_all()?;
         // A delete may remove the folder again, while it is empty. Then the put fails, and is retried.
         fs::create_dir_all(target.parent().unwrap_or(root))?;
+        if *mode == PutMode::Overwrite {
+            return fs::rename(&draft, target).map(|()| true);
+        }
         match fs::hard_link(&draft, target) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
             outcome => outcome.map(|()| true),
@@ -157,15 +161,15 @@ fn create(
 #[async_trait]
 impl ObjectStore for FolderStore {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        if options.mode != PutMode::Create {
-            return self.unsupported("overwriting");
+        if matches!(options.mode, PutMode::Update(_)) {
+            return self.unsupported("replacing one version");
         }
         let (root, unsynced, sweep) = (self.root.clone(), self.unsynced.clone(), self.sweep.clone());
         let target = self.files.path_to_filesystem(location)?;
         let put = move || {
             root.check_mounted()?;
             sweep.call_once(|| remove_abandoned_drafts(&root.path));
-            let created = create(&root.path, &target, &payload, &unsynced)?;
+            let created = create(&root.path, &target, &payload, &options.mode, &unsynced)?;
             root.check_mounted().map(|()| created)
         };
         match tokio::task::spawn_blocking(put).await? {

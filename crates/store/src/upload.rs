@@ -50,6 +50,19 @@ impl Store {
         }
     }
 
+    /// Stores the bytes that an object had before it was lost or damaged. It replaces what is there in one step: a delete and a put
+    /// could be delayed and parted, and so lose an object that someone else had mended meanwhile.
+    pub async fn put_again(&self, name: &ObjectName, bytes: Bytes) -> Result<()> {
+        if self.s3.is_some() && bytes.len() > self.sender.settings.upload_part_bytes {
+            // An upload in parts has no condition.
+            return self.put(name, bytes).await;
+        }
+        self.until_writable().await?;
+        let path = &self.path(name);
+        let put = || async { Ok(self.objects.put(path, bytes.clone().into()).await.map(drop)?) };
+        self.sender.send(self.request("put", bytes.len() as u64, false), put).await.map_err(|error| error.context(name))
+    }
+
     /// Of callers that race for a name, exactly one wins, provided that their bytes differ.
     pub async fn put_if_absent(&self, name: &ObjectName, bytes: Bytes) -> Result<PutOutcome> {
         self.put_at_if_absent(&self.path(name), bytes, true, AttemptFailure::from)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
 use silt_core::catalog::File;
 use silt_core::{ChunkId, ColumnId, ColumnType, Error, ErrorKind, Extent, PartId, Result, TabletId};
 use silt_host::Cores;
@@ -31,7 +32,7 @@ pub struct SavedChunk {
 }
 
 /// Some bytes of a pack that a manifest relies on.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SavedSpan(Stream, PackSpan);
 
 impl SavedSpan {

@@ -197,9 +197,12 @@ impl Rewrite {
         let (cores, store) = (self.cores.clone(), self.store.clone());
         let originals = self.originals.clone();
         self.uploads.spawn(async move {
-            let (file, mut objects) = cores.background(move || builder.finish(id, parquet_name, index_name)).await?;
+            let (file, objects) = cores.background(move || builder.finish(id, parquet_name, index_name)).await?;
             if let Some(originals) = originals {
-                objects = originals.lost_among(&file, objects)?;
+                for (name, bytes) in originals.lost_among(&file, objects)? {
+                    store.put_again(&name, bytes).await?;
+                }
+                return Ok(file);
             }
             let puts = objects.iter().map(|(name, bytes)| store.put(name, bytes.clone())).collect_vec();
             futures::future::try_join_all(puts).await?;

@@ -9,6 +9,7 @@ mod handover;
 mod input;
 mod memory;
 mod remaking;
+mod verification;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -25,6 +26,7 @@ use silt_log::Maintenance;
 use self::input::JobReader;
 use self::memory::JobMemory;
 pub(crate) use self::remaking::{RemakeObjects, missing};
+pub(crate) use self::verification::VerifyObjects;
 use crate::Context;
 use crate::rewrite::{OutputShape, Rewrite};
 
@@ -83,6 +85,7 @@ pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
         local: Some(node),
         ..context.clone()
     };
+    routes.on(&context, verification::verify);
     routes.on(&(context.clone(), memory.clone()), remaking::remake);
     routes.on(&(context, jobs, memory), run);
 }

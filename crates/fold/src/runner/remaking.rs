@@ -1,4 +1,4 @@
-//! Writes again the objects of a job that the store has lost before any checkpoint has passed its swap.
+//! Writes again the objects of a job that the store has lost or damaged before any checkpoint has passed its swap.
 //!
 //! A [replay](silt_delta::Replay) gives the job's inputs, and the same inputs give the same bytes. Those are put under the old name
 //! only if they have the checksums that the catalog has. So neither the log nor any cache needs to be told.
@@ -18,8 +18,9 @@ use silt_store::Store;
 
 use super::input::JobReader;
 use super::memory::{self, JobMemory};
+use super::verification::{VerifyObjects, verify};
 use super::{rewrite_for, write_files};
-use crate::Context;
+use crate::{Context, soundness};
 
 const LOOKS_AT_ONCE: usize = 32;
 
@@ -43,10 +44,19 @@ pub(super) async fn remake(
     let (mut replay, mut written) = (node.replay(&context.log, &tablets).await?, BTreeSet::new());
     while let Some(replayed) = replay.next_swap(&context.log).await? {
         let output = replayed.job.output.clone().expect("output is announced before its swap");
-        let lost = missing(&context.store, output.objects().cloned().collect()).await?;
+        let mut lost = missing(&context.store, output.objects().cloned().collect()).await?;
+        let files = &replayed.catalog.tablets[&replayed.job.tablet].files;
+        let mut expected = soundness::of_files(&output.files);
+        expected.extend(soundness::of_bitmaps(output.bitmaps.iter().filter(|(id, _)| files.contains_key(id)).cloned()));
+        for batch in VerifyObjects::batches(expected) {
+            lost.extend(verify(context.clone(), batch).await?);
+        }
         if !lost.is_empty() {
             remake_job(&context, &memory, replayed, &output, &lost).await?;
-            tracing::warn!("the object store had lost {}, which the log has made again", lost.iter().join(", "));
+            tracing::warn!(
+                "the object store had lost or damaged {}, which the log has made again",
+                lost.iter().join(", ")
+            );
         }
         written.extend(output.objects().cloned());
     }
@@ -93,7 +103,7 @@ async fn remake_job(
             }
         }
         if !object.is_empty() {
-            context.store.put(name, object.into()).await?;
+            context.store.put_again(name, object.into()).await?;
         }
     }
     Ok(())

@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use silt_core::catalog::{Catalog, Checkpoint, Tablet};
 use silt_core::{Error, ErrorKind, Lsn, Result};
-use silt_delta::checkpoint::write_pin;
+use silt_delta::checkpoint::{Manifest, write_pin};
 use silt_fence::Confirmed;
 use silt_log::{Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::departed::DepartedSaver;
+use super::loads::SeenLoads;
 use super::lost_objects::LostObjects;
 use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
@@ -29,20 +30,20 @@ const URGENT_LOG_RATIO: f64 = 0.25;
 const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
 /// What the attempts since the last checkpoint have learned about the rows that only the log has.
-#[derive(Default)]
 struct UnsavedRows {
     departed: DepartedSaver,
     lost: LostObjects,
 }
 
-pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
+pub(super) async fn run(context: &Context, housekeeping: &Housekeeping, loads: &SeenLoads) {
     let (mut last_checkpoint, mut failures, mut timeouts) = (Instant::now(), 0, 0);
-    let mut unsaved = UnsavedRows::default();
+    let afresh = || UnsavedRows { departed: DepartedSaver::default(), lost: LostObjects::new(loads) };
+    let mut unsaved = afresh();
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
         match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts, &mut unsaved).await {
-            Ok(true) => (last_checkpoint, failures, timeouts, unsaved) = (started, 0, 0, UnsavedRows::default()),
+            Ok(true) => (last_checkpoint, failures, timeouts, unsaved) = (started, 0, 0, afresh()),
             Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
                 note_failure("checkpoint", &error);
@@ -101,6 +102,13 @@ async fn checkpoint_if_due(
         written => written?,
     };
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
+    match lost.verify_files(context, &state.catalog).await {
+        Err(damage) if damage.kind == ErrorKind::Corrupt => {
+            return Err(mend(context, &state.catalog, lost, damage).await);
+        }
+        verified => verified?,
+    }
+    lost.verify_packs(context, &Manifest::read(store, &checkpoint).await?).await?;
     if !is_urgent {
         // A snapshot from just before the checkpoint LSN may be about to be pinned.
         sleep_until(started + settings.horizon_lag / 3).await;
@@ -122,6 +130,7 @@ async fn checkpoint_if_due(
     // A rebuild may have begun meanwhile, from the last checkpoint.
     wait_for_replicas(context, checkpoint_lsn).await?;
     housekeeping.note(fence.finish_checkpoint(checkpoint).await?);
+    lost.loads.forget_closed_in(&state.catalog);
     Ok(true)
 }
 

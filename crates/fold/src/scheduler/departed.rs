@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use silt_core::catalog::{Catalog, Tablet};
 use silt_core::{Error, ErrorKind, Result, TableId};
-use silt_delta::checkpoint::{WrittenDeparted, write_departed};
+use silt_delta::checkpoint::{Manifest, WrittenDeparted, write_departed};
 use silt_log::{CheckpointState, HistoryCommand, Maintenance};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -81,6 +81,8 @@ impl DepartedSaver {
         };
         let WrittenDeparted { saved, failures } = written?;
         if let Some((saved, manifest)) = saved {
+            let stored = Manifest::read(store, &saved).await?;
+            lost.verify_packs(context, &stored).await?;
             context.fence().save_departed(saved, &manifest).await?;
         }
         for (&table, error) in failures.iter().filter(|(_, error)| error.kind == ErrorKind::Corrupt) {

@@ -3,7 +3,9 @@
 //! The sweep of the whole bucket would find those objects too, but a load's are as large as its table.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use silt_core::catalog::Catalog;
 use silt_core::{JobId, ObjectName, Result};
 use silt_log::LoadCommand;
@@ -13,15 +15,31 @@ use super::collector::Collector;
 use super::note_failure;
 use crate::Context;
 
-pub(super) async fn run(context: &Context, collector: &Collector<'_>) {
-    futures::join!(abort_abandoned(context), sweep_closed(context, collector));
+/// The bulk loads that this leader has seen open, and that no checkpoint has passed. It misses a few, such as the briefest.
+#[derive(Clone, Default)]
+pub(super) struct SeenLoads(Arc<Mutex<BTreeSet<JobId>>>);
+
+impl SeenLoads {
+    pub fn contains(&self, id: JobId) -> bool {
+        self.0.lock().contains(&id)
+    }
+
+    pub fn forget_closed_in(&self, catalog: &Catalog) {
+        self.0.lock().retain(|id| *id >= catalog.next.job || catalog.loads.contains_key(id));
+    }
 }
 
-async fn abort_abandoned(context: &Context) {
+pub(super) async fn run(context: &Context, collector: &Collector<'_>, seen: &SeenLoads) {
+    futures::join!(abort_abandoned(context, seen), sweep_closed(context, collector));
+}
+
+async fn abort_abandoned(context: &Context, seen: &SeenLoads) {
     let mut last_heard = BTreeMap::new();
     loop {
         sleep(context.settings.scheduler_interval).await;
-        if let Err(error) = review(context, &context.log.latest().catalog, &mut last_heard).await {
+        let catalog = context.log.latest().catalog;
+        seen.0.lock().extend(catalog.loads.keys());
+        if let Err(error) = review(context, &catalog, &mut last_heard).await {
             note_failure("loads", &error);
         }
     }

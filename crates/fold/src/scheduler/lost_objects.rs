@@ -1,4 +1,4 @@
-//! The files that were written since the last checkpoint, and that the store no longer has.
+//! The files that were written since the last checkpoint, and that the store has lost or damaged.
 //!
 //! The log has the only copy of their rows, so no checkpoint may finish until a runner has [made them again](RemakeObjects). If none
 //! can, the log fills and writes are refused, until the object is put back or its table is dropped or truncated.
@@ -7,23 +7,46 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, MemberState, Role, Tablet};
+use silt_core::catalog::{Catalog, File, MemberState, Role, Tablet};
+use silt_core::object::Publisher;
 use silt_core::{Error, ErrorKind, ObjectName, Result};
+use silt_delta::checkpoint::Manifest;
 use tokio::time::sleep;
 
-use super::escalating_timeout;
+use super::loads::SeenLoads;
+use super::{escalating_timeout, verification};
 use crate::Context;
 use crate::runner::{RemakeObjects, missing};
+use crate::soundness::{self, Expectations};
 
 /// What the attempts at one checkpoint have found.
-#[derive(Default)]
 pub(super) struct LostObjects {
     /// Those of bulk loads and clones. Keeping the log would not bring them back.
     pub never_logged: BTreeSet<ObjectName>,
+    pub loads: SeenLoads,
     failures: u32,
 }
 
 impl LostObjects {
+    pub fn new(loads: &SeenLoads) -> Self {
+        Self { never_logged: BTreeSet::new(), loads: loads.clone(), failures: 0 }
+    }
+
+    /// Fails as corrupt if the store has damaged a new file of this catalog, unless the log never had its rows.
+    pub async fn verify_files(&mut self, context: &Context, catalog: &Catalog) -> Result<()> {
+        let tablets = catalog.tablets.values().cloned().collect_vec();
+        let new = self.new_objects(context, catalog, &tablets).await?;
+        let damaged = self.damaged_among(context, &tablets, &new).await?;
+        damaged.first().map_or(Ok(()), |name| Err(Error::corrupt(keeps_the_log(name))))
+    }
+
+    /// Fails if the store has damaged a pack that was written for this manifest. The next attempt writes other packs.
+    pub async fn verify_packs(&mut self, context: &Context, manifest: &Manifest) -> Result<()> {
+        let mut packs = soundness::of_packs(manifest);
+        packs.retain(|name, _| name.publisher() == Some(Publisher::Checkpoint { lsn: manifest.state.lsn }));
+        self.damaged(context, packs).await?.first().map_or(Ok(()), |name| Err(Error::retry(keeps_the_log(name))))
+    }
+
     /// Has what these tablets have lost made again. `catalog` names the last checkpoint. It fails as corrupt only if all is done
     /// that can be, and it stops once `is_wanted` says that the latest catalog has no use for a tablet.
     pub async fn remake(
@@ -33,13 +56,9 @@ impl LostObjects {
         tablets: Vec<Arc<Tablet>>,
         is_wanted: fn(&Catalog, &Tablet) -> bool,
     ) -> Result<()> {
-        let mut new = BTreeSet::from_iter(tablets.iter().flat_map(|tablet| objects_of(tablet)).cloned());
-        if let Some(last) = catalog.checkpoint.as_ref().filter(|_| !new.is_empty()) {
-            for name in context.log.catalog_at(last.lsn).await?.file_objects() {
-                new.remove(name);
-            }
-        }
-        let lost = &missing(&context.store, &new - &self.never_logged).await?;
+        let new = self.new_objects(context, catalog, &tablets).await?;
+        let mut lost = self.damaged_among(context, &tablets, &new).await?;
+        lost.extend(missing(&context.store, new).await?);
         let mut outcome = Ok(());
         for tablet in tablets {
             let own = BTreeSet::from_iter(objects_of(&tablet).filter(|name| lost.contains(name)).cloned());
@@ -48,7 +67,8 @@ impl LostObjects {
                 Ok(written) => self.never_logged.extend(&own - &written),
                 Err(error) => {
                     self.failures += 1;
-                    let error = error.context(format!("the object store does not have {first}, and making it again"));
+                    let error =
+                        error.context(format!("the object store does not have {first} intact, and making it again"));
                     if error.kind != ErrorKind::Corrupt {
                         return Err(error);
                     }
@@ -56,6 +76,44 @@ impl LostObjects {
                 }
             }
         }
+        outcome
+    }
+
+    async fn new_objects(
+        &self,
+        context: &Context,
+        catalog: &Catalog,
+        tablets: &[Arc<Tablet>],
+    ) -> Result<BTreeSet<ObjectName>> {
+        let mut new = BTreeSet::from_iter(tablets.iter().flat_map(|tablet| objects_of(tablet)).cloned());
+        if let Some(last) = catalog.checkpoint.as_ref().filter(|_| !new.is_empty()) {
+            for name in context.log.catalog_at(last.lsn).await?.file_objects() {
+                new.remove(name);
+            }
+        }
+        Ok(&new - &self.never_logged)
+    }
+
+    /// It does not read what is known to have come by a load or a copy, which may be a whole table.
+    async fn damaged_among(
+        &mut self,
+        context: &Context,
+        tablets: &[Arc<Tablet>],
+        new: &BTreeSet<ObjectName>,
+    ) -> Result<BTreeSet<ObjectName>> {
+        let may_be_folded = |file: &&Arc<File>| {
+            file.index.object.publisher() == Some(Publisher::Job(file.id.job)) && !self.loads.contains(file.id.job)
+        };
+        let files = || tablets.iter().flat_map(|tablet| tablet.files.values());
+        let mut expected = soundness::of_files(files().filter(may_be_folded));
+        expected.extend(soundness::of_bitmaps(files().filter_map(|file| Some((file.id, file.bitmap.clone()?)))));
+        expected.retain(|name, _| new.contains(name));
+        self.damaged(context, expected).await
+    }
+
+    async fn damaged(&mut self, context: &Context, objects: Expectations) -> Result<BTreeSet<ObjectName>> {
+        let outcome = verification::damaged(context, objects, self.failures).await;
+        self.failures += u32::from(outcome.is_err());
         outcome
     }
 
@@ -92,4 +150,8 @@ impl LostObjects {
 
 fn objects_of(tablet: &Tablet) -> impl Iterator<Item = &ObjectName> {
     tablet.files.values().flat_map(|file| file.objects())
+}
+
+fn keeps_the_log(name: &ObjectName) -> String {
+    format!("the object store has damaged {name}, so the log is not truncated")
 }

@@ -21,6 +21,7 @@ mod rewrites;
 mod rosters;
 mod traffic;
 mod vacuums;
+mod verification;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -37,6 +38,7 @@ use tokio::time::timeout;
 
 pub use self::checkpoints::save_pin;
 pub use self::collector::Collector;
+use self::loads::SeenLoads;
 use self::traffic::Traffic;
 use self::vacuums::Vacuums;
 use crate::{Context, FoldSettings, HistorySettings, RosterSettings};
@@ -75,6 +77,7 @@ impl Scheduler {
             let housekeeping = Housekeeping::default();
             let traffic = Traffic::default();
             let key_sizes = key_sizes::KeySizes::default();
+            let seen_loads = SeenLoads::default();
             let collector = Collector::new(&context);
             let uploads = async {
                 // These have other nodes write, under names that no other log uses. If the store is away they begin
@@ -82,7 +85,7 @@ impl Scheduler {
                 timeout(lease.longest_watch(), permit.granted()).await.ok();
                 futures::join!(
                     rewrites::run(&context, &self.requests, &traffic, &key_sizes),
-                    checkpoints::run(&context, &housekeeping)
+                    checkpoints::run(&context, &housekeeping, &seen_loads)
                 )
             };
             let work = async {
@@ -91,7 +94,7 @@ impl Scheduler {
                     horizon::run(&context, &housekeeping),
                     history::run(&context, &housekeeping, &history_settings),
                     collector.run(&housekeeping),
-                    loads::run(&context, &collector),
+                    loads::run(&context, &collector, &seen_loads),
                     cluster_tasks::run(&context),
                     placement::run(&context, &traffic, &key_sizes),
                     rosters::run(&context, &roster_settings),

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use silt_core::catalog::Checkpoint;
 use silt_core::{Error, ErrorKind, ObjectName, Result, UnixMillis};
 use silt_delta::checkpoint::Manifest;
+use silt_fold::soundness::{Expected, expected_by};
 use silt_store::{PutOutcome, Store};
 
 use super::{BACKUP_ENTRY, Backup, BackupEntry, Fingerprint, entry_name, is_of_a_cluster, number_of_copy, refusal};
 use crate::ObjectTransfer;
-use crate::soundness::{Expected, expected_by};
 
 /// A checkpoint to back up, which its cluster must keep meanwhile.
 pub struct BackupSource<'a> {

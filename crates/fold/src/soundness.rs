@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Bitmap, File, KeyIndex};
-use silt_core::{Error, ErrorKind, ObjectName, PartId, Result};
+use silt_core::{Error, ErrorKind, Extent, FileId, ObjectName, PartId, Result};
 use silt_delta::checkpoint::{Manifest, SavedSpan};
 use silt_host::Cores;
 use silt_part::index::IndexReader;
@@ -14,33 +15,53 @@ use silt_part::{DeleteBitmap, FileLayout};
 use silt_store::Store;
 
 /// What a manifest expects of one object.
+#[derive(Serialize, Deserialize)]
 pub enum Expected {
-    Parquet(Arc<File>),
+    Parquet { footer: Range<u64>, checksum: u32 },
     Index(KeyIndex),
     Bitmaps(Vec<(PartId, Bitmap)>),
     Pack(Vec<SavedSpan>),
 }
 
-pub fn expected_by(manifest: &Manifest) -> BTreeMap<ObjectName, Arc<Expected>> {
-    let (mut all, mut bitmaps, mut packs) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-    for file in manifest.state.catalog.tablets.values().flat_map(|tablet| tablet.files.values()) {
-        all.extend(file.footer.as_ref().map(|footer| (footer.object.clone(), Expected::Parquet(file.clone()))));
-        all.push((file.index.object.clone(), Expected::Index(file.index.clone())));
-        if let Some(bitmap) = &file.bitmap {
-            bitmaps.entry(bitmap.extent.object.clone()).or_default().push((PartId::File(file.id), bitmap.clone()));
+pub type Expectations = BTreeMap<ObjectName, Arc<Expected>>;
+
+pub fn expected_by(manifest: &Manifest) -> Expectations {
+    let mut all = of_files(manifest.state.catalog.tablets.values().flat_map(|tablet| tablet.files.values()));
+    all.extend(of_packs(manifest));
+    all
+}
+
+pub(crate) fn of_files<'a>(files: impl IntoIterator<Item = &'a Arc<File>>) -> Expectations {
+    let (mut all, mut bitmaps) = (Vec::new(), Vec::new());
+    for file in files {
+        if let Some(Extent { object, bytes }) = file.footer.clone() {
+            all.push((object, Expected::Parquet { footer: bytes, checksum: file.footer_checksum }));
         }
+        all.push((file.index.object.clone(), Expected::Index(file.index.clone())));
+        bitmaps.extend(file.bitmap.clone().map(|bitmap| (file.id, bitmap)));
     }
+    all.into_iter().map(|(name, expected)| (name, Arc::new(expected))).chain(of_bitmaps(bitmaps)).collect()
+}
+
+pub(crate) fn of_bitmaps(bitmaps: impl IntoIterator<Item = (FileId, Bitmap)>) -> Expectations {
+    let mut objects = BTreeMap::<_, Vec<_>>::new();
+    for (file, bitmap) in bitmaps {
+        objects.entry(bitmap.extent.object.clone()).or_default().push((PartId::File(file), bitmap));
+    }
+    objects.into_iter().map(|(name, bitmaps)| (name, Arc::new(Expected::Bitmaps(bitmaps)))).collect()
+}
+
+pub(crate) fn of_packs(manifest: &Manifest) -> Expectations {
+    let mut packs = BTreeMap::<_, Vec<_>>::new();
     manifest.spans().for_each(|span| packs.entry(span.extent().object.clone()).or_default().push(span));
-    all.extend(bitmaps.into_iter().map(|(name, bitmaps)| (name, Expected::Bitmaps(bitmaps))));
-    all.extend(packs.into_iter().map(|(name, spans)| (name, Expected::Pack(spans))));
-    all.into_iter().map(|(name, expected)| (name, Arc::new(expected))).collect()
+    packs.into_iter().map(|(name, spans)| (name, Arc::new(Expected::Pack(spans)))).collect()
 }
 
 impl Expected {
     /// The object may be larger if it has bitmaps that are no longer used.
     pub fn size_bytes(&self) -> u64 {
         match self {
-            Self::Parquet(file) => file.size_bytes(),
+            Self::Parquet { footer, .. } => footer.end,
             Self::Index(index) => index.size_bytes,
             Self::Bitmaps(bitmaps) => bitmaps.iter().map(|(_, bitmap)| bitmap.extent.bytes.end).max().unwrap_or(0),
             Self::Pack(spans) => spans.first().map_or(0, SavedSpan::pack_bytes),
@@ -75,10 +96,7 @@ impl Expected {
             None => Err(Error::corrupt(format!("it has {} bytes, not {}", bytes.len(), range.end))),
         };
         match self {
-            Self::Parquet(file) => {
-                let footer = part(&file.footer.as_ref().expect("a Parquet object has a footer").bytes)?;
-                FileLayout::parse(footer, file.footer_checksum)?.verify(bytes)
-            }
+            Self::Parquet { footer, checksum } => FileLayout::parse(part(footer)?, *checksum)?.verify(bytes),
             Self::Index(KeyIndex { digest: None, .. }) => IndexReader::from_bytes(bytes.clone())?.verify(),
             Self::Index(index) if index.digest == Some(KeyIndex::digest_of(index.size_bytes, |it| part(&it))?) => {
                 Ok(())
