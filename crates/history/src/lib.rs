@@ -25,7 +25,7 @@ mod successor;
 mod table_copy;
 mod transfer;
 
-pub use self::backup::{Backup, BackupEntry, BackupSource, NewSnapshot, Pruned};
+pub use self::backup::{Backup, BackupEntry, BackupSource, Home, NewSnapshot, Pruned};
 pub use self::lost_cluster::LostCluster;
 pub use self::past_catalogs::{PastCatalog, PastCatalogs};
 pub use self::restore_point::RestorePoint;

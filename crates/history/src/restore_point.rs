@@ -79,7 +79,10 @@ impl RestorePoint {
     /// Makes it the origin of a cluster with a new epoch, which takes over all the objects of `ancestors`. No log of theirs may be
     /// able to delete anything in this store. The last put decides, so a call that is cut short has no effect.
     pub async fn bequeath(self, store: &Store, ancestors: Vec<Epoch>, random: &Random) -> Result<()> {
-        let Self { checkpoint: Checkpoint { lsn, .. }, mut manifest, at, hands_over_slots } = self;
+        let Self { checkpoint: source, mut manifest, at, hands_over_slots } = self;
+        let lsn = source.lsn;
+        // A checkpoint is offered to a backup only after its own catalog was saved.
+        Arc::make_mut(&mut manifest.state.catalog).history.offer("origin", &source);
         // Under an epoch that every successor sweeps, in case this one never comes to be.
         let folder = *ancestors.last().expect("some cluster made the checkpoint");
         let name = ObjectName::new(folder, Publisher::Checkpoint { lsn }, random.next_u64(), 0, "manifest");

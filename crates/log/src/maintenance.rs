@@ -157,6 +157,10 @@ pub enum HistoryCommand {
         tables: BTreeSet<TableId>,
         why: String,
     },
+    /// Says that a backup is about to add this snapshot.
+    Offer {
+        name: String,
+    },
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).

@@ -28,6 +28,9 @@ const PERIODS: u64 = 24;
 /// Checkpoints come far more often than every 30 s only under a bulk write. The oldest of the brief ones then go early.
 const MAX_BRIEF_CHECKPOINTS: usize = 512;
 const MAX_DEPARTED_TABLES: usize = 10_000;
+/// The backups to one place share a name. Only the last that committed matters, but those after it may have failed at their last step.
+const MAX_OFFERS_OF_A_NAME: usize = 32;
+const MAX_OFFERS: usize = 1024;
 
 /// One moment by both of the log's clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,8 +56,12 @@ pub struct KeptHistory {
     pub departed: OrdMap<Departure, Arc<DepartedTable>>,
     /// The end of the last `VACUUM FULL`. A checkpoint inherits no pack from before it, since that may hold an erased row.
     pub vacuumed_at: Lsn,
-    /// When the latest snapshot that is in a backup was taken. It is only for alerts.
+    /// When the latest snapshot that is in a backup was taken.
     pub backed_up_to: UnixMillis,
+    /// The checkpoints of this cluster's past that a backup may have, each with the name that it was kept under. A backup whose latest
+    /// snapshot is not among them has been continued by another copy of the cluster.
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<17, _, _, _>")]
+    pub offered: OrdMap<Lsn, (String, ObjectName)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +118,10 @@ pub enum HistoryEdit {
         tables: BTreeSet<TableId>,
         why: String,
     },
+    Offer {
+        name: String,
+        checkpoint: Checkpoint,
+    },
 }
 
 impl Default for KeptHistory {
@@ -124,6 +135,7 @@ impl Default for KeptHistory {
             departed: OrdMap::new(),
             vacuumed_at: Lsn::ZERO,
             backed_up_to: UnixMillis::ZERO,
+            offered: OrdMap::new(),
         }
     }
 }
@@ -229,6 +241,7 @@ impl KeptHistory {
                 // No time has passed, and a commit may have thousands of these.
                 return;
             }
+            HistoryEdit::Offer { name, checkpoint } => self.offer(name, checkpoint),
             HistoryEdit::NoteVacuum(_) => self.vacuumed_at = lsn,
             HistoryEdit::NoteBackup(taken) => self.backed_up_to = self.backed_up_to.max(*taken),
         }
@@ -254,6 +267,21 @@ impl KeptHistory {
         if taken.steady > self.reviewed.steady {
             self.reviewed = taken;
         }
+    }
+
+    pub fn offer(&mut self, name: &str, checkpoint: &Checkpoint) {
+        self.offered.insert(checkpoint.lsn, (name.to_owned(), checkpoint.manifest.clone()));
+        let mut namesakes = self.offered.iter().rev().filter(|(_, (other, _))| other == name).map(|(lsn, _)| *lsn);
+        if let Some(oldest) = namesakes.nth(MAX_OFFERS_OF_A_NAME).or(self.offered.keys().rev().nth(MAX_OFFERS).copied())
+        {
+            self.offered.remove(&oldest);
+        }
+    }
+
+    /// Whether the cluster is known to have been in the state of this checkpoint. No two manifests have one name.
+    pub fn remembers(&self, checkpoint: &Checkpoint) -> bool {
+        self.offered.get(&checkpoint.lsn).is_some_and(|(_, manifest)| *manifest == checkpoint.manifest)
+            || self.keeps(&checkpoint.manifest)
     }
 
     fn change_departed(&mut self, change: impl Fn(&DepartedTable) -> Option<DepartedTable>) {

@@ -14,14 +14,15 @@ use silt_delta::checkpoint::Manifest;
 use silt_fold::soundness::{Expected, expected_by};
 use silt_store::{PutOutcome, Store};
 
-use super::{BACKUP_ENTRY, Backup, BackupEntry, Fingerprint, entry_name, is_of_a_cluster, number_of_copy, refusal};
+use super::{
+    BACKUP_ENTRY, Backup, BackupEntry, Fingerprint, Home, entry_name, is_of_a_cluster, number_of_copy, refusal,
+};
 use crate::ObjectTransfer;
 
 /// A checkpoint to back up, which its cluster must keep meanwhile.
 pub struct BackupSource<'a> {
     pub store: &'a Store,
-    /// What the cluster itself calls that store.
-    pub url: &'a str,
+    pub home: Home,
     pub checkpoint: &'a Checkpoint,
     /// Whether an operator says that the other copies of the cluster are gone, so that their snapshots are now this one's.
     pub takes_over: bool,
@@ -45,7 +46,8 @@ impl Backup {
         transfer: &ObjectTransfer,
     ) -> Result<NewSnapshot> {
         let (checkpoint, numbers) = (source.checkpoint, self.numbers().await?);
-        let (number, latest) = (numbers.last().map_or(1, |last| last + 1), self.last_sound_entry(&numbers).await?);
+        let number = numbers.last().map_or(1, |last| last + 1);
+        let (latest_number, latest) = self.last_sound_entry(&numbers).await?.unzip();
         let manifest = Manifest::read_as_history(source.store, &transfer.cores, checkpoint).await?;
         let mut entry = BackupEntry {
             checkpoint: checkpoint.clone(),
@@ -53,7 +55,7 @@ impl Backup {
             objects: BTreeMap::new(),
             copied_again: BTreeMap::new(),
             frontier: latest.as_ref().map(|it| it.frontier.clone()).unwrap_or_default(),
-            ownership: self.claim(source, &manifest.state, latest.as_ref(), number).await?,
+            ownership: self.claim(source, &manifest.state, latest_number.zip(latest.as_ref()), number).await?,
         };
         let (inherited, copied_before) = latest.map(|it| (it.objects, it.copied_again)).unwrap_or_default();
         let (needed, present) = (expected_by(&manifest), self.sizes().await?);
@@ -124,11 +126,11 @@ impl Backup {
         Ok(ours.map(|it| (it.name, it.size_bytes)).collect())
     }
 
-    async fn last_sound_entry(&self, numbers: &[u64]) -> Result<Option<BackupEntry>> {
+    async fn last_sound_entry(&self, numbers: &[u64]) -> Result<Option<(u64, BackupEntry)>> {
         for &number in numbers.iter().rev() {
             match self.entry(number).await {
                 Err(damage) if damage.kind == ErrorKind::Corrupt => {}
-                entry => return entry.map(Some),
+                entry => return Ok(Some((number, entry?))),
             }
         }
         Ok(None)

@@ -29,6 +29,7 @@ use silt_host::Cores;
 use silt_store::Store;
 
 pub use self::adding::{BackupSource, NewSnapshot};
+pub use self::ownership::Home;
 use self::ownership::Ownership;
 use self::pruning::Frontier;
 pub use self::pruning::Pruned;
@@ -129,8 +130,16 @@ impl Backup {
             .collect())
     }
 
-    /// The snapshot with this number, or else the latest.
-    pub async fn choose(&self, number: Option<u64>) -> Result<(u64, BackupEntry)> {
+    /// The snapshot with this number, or else the latest, unless that may be a rehearsal's.
+    pub async fn choose(&self, wanted: Option<u64>) -> Result<(u64, BackupEntry)> {
+        let (number, entry) = self.numbered_or_latest(wanted).await?;
+        if wanted.is_none() {
+            entry.check_undisputed(number)?;
+        }
+        Ok((number, entry))
+    }
+
+    async fn numbered_or_latest(&self, number: Option<u64>) -> Result<(u64, BackupEntry)> {
         let numbers = self.numbers().await?;
         let latest = numbers.last().ok_or_else(|| refusal("it holds no finished backup"))?;
         let number = number.unwrap_or(*latest);
@@ -179,7 +188,7 @@ impl Backup {
             findings.note(outcome)?;
         }
         if findings.problems.is_empty() {
-            let (_, latest) = self.choose(None).await?;
+            let (_, latest) = self.numbered_or_latest(None).await?;
             let store = self.store_of(&latest);
             findings.check_rows(&store, &Manifest::read(&store, &latest.checkpoint).await?, transfer).await?;
             let name = ObjectName::backup();

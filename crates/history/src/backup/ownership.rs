@@ -7,50 +7,104 @@
 //! original    1 ── 2 ──────── 4        3 is let in, since it continues 2. So is 4, since the original is alive.
 //! restored          └─── 3 ─────── ✗   The next of the restored cluster is refused, since it lacks what 4 has.
 //! ```
+//!
+//! While 3 is the latest, a restore does not guess between it and 2.
+//!
+//! What a cluster has is judged by its history alone: it records each snapshot in its log before the backup commits that.
+
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Catalog;
-use silt_core::{Epoch, Lsn, ObjectName, Result};
-use silt_log::{CheckpointState, read_origin};
+use silt_core::catalog::Checkpoint;
+use silt_core::{Epoch, ObjectName, Result, UnixMillis};
+use silt_log::{CheckpointState, epoch_of, read_origin};
 use silt_store::{PutOutcome, Store};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Backup, BackupEntry, BackupSource, LINEAGE, refusal};
+use crate::snapshots::shown;
 
 const FORKED: &str = "its latest snapshot has writes that this cluster never had, so it belongs to another copy of the cluster. Give \
                       another place, or --take-over if that copy is gone for good and --keep may drop its snapshots";
 
-/// A copy of a cluster has the same epoch, but another store.
+/// Where a cluster is, as hashes. It gives no right to add a snapshot. It only tells apart two copies that both have that right.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Home {
+    /// An entry from before data version 17 has none.
+    store: Option<u64>,
+    /// That of `silt up`, if the command was given one.
+    folder: Option<u64>,
+}
+
+impl Home {
+    /// The URL and the endpoint are those that the cluster's nodes use.
+    pub fn new(url: &str, endpoint: Option<&str>, folder: Option<&Path>) -> Self {
+        let store = format!("{} {url}", endpoint.unwrap_or_default().trim_end_matches('/'));
+        Self {
+            store: Some(xxh3_64(store.as_bytes())),
+            folder: folder.map(|it| xxh3_64(it.as_os_str().as_encoded_bytes())),
+        }
+    }
+}
+
+fn agree_if_known(one: Option<u64>, other: Option<u64>) -> bool {
+    one.zip(other).is_none_or(|(one, other)| one == other)
+}
+
+/// A copy of a cluster has the same epoch, but another home.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Author {
     epoch: Epoch,
-    /// A hash of the store's URL. An entry from before data version 17 has none.
-    store: Option<u64>,
+    home: Home,
 }
 
 impl Author {
     fn is(self, other: Self) -> bool {
-        self.epoch == other.epoch && self.store.zip(other.store).is_none_or(|(one, other)| one == other)
+        self.epoch == other.epoch
+            && agree_if_known(self.home.store, other.home.store)
+            && agree_if_known(self.home.folder, other.home.folder)
     }
+}
+
+/// The last snapshot that some cluster has added.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Tip {
+    author: Author,
+    number: u64,
+    checkpoint: Checkpoint,
+    at: UnixMillis,
 }
 
 /// Each entry has it, so the conditional put of an entry also decides who owns the place.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Ownership {
-    store: Option<u64>,
+    home: Home,
     /// The clusters that its author has followed in this place without taking over, oldest first.
-    predecessors: Vec<Author>,
+    predecessors: Vec<Tip>,
     /// Whoever last took over, and the number of the latest snapshot before that.
     taken_over: Option<(Author, u64)>,
 }
 
 impl BackupEntry {
     fn author(&self) -> Author {
-        Author { epoch: self.epoch(), store: self.ownership.store }
+        Author { epoch: self.epoch(), home: self.ownership.home }
     }
 
     /// Whether its author has followed another cluster in this place without taking over, and so may be only a rehearsal.
     pub fn is_of_a_successor(&self) -> bool {
         !self.ownership.predecessors.is_empty()
+    }
+
+    /// Fails unless this snapshot, which is the latest, is the one that a restore must mean.
+    pub(super) fn check_undisputed(&self, number: u64) -> Result<()> {
+        let Some(owner) = self.ownership.predecessors.first() else { return Ok(()) };
+        Err(refusal(format!(
+            "its latest snapshot is of a restored or copied cluster that never ran `silt backup --take-over`, and so may be a \
+             rehearsal's. Give --snapshot {number} for that one, of {}, or --snapshot {} for the original's last, of {}",
+            shown(self.at),
+            owner.number,
+            shown(owner.at)
+        )))
     }
 
     /// Whether its author may drop this earlier snapshot.
@@ -66,7 +120,7 @@ impl Backup {
         &self,
         source: &BackupSource<'_>,
         state: &CheckpointState,
-        latest: Option<&BackupEntry>,
+        latest: Option<(u64, &BackupEntry)>,
         number: u64,
     ) -> Result<Ownership> {
         if self.store.get_if_present(&ObjectName::cluster()).await?.is_some() {
@@ -80,21 +134,34 @@ impl Backup {
         };
         self.store.get_if_present(&ObjectName::backup()).await?.as_deref().map_or(Ok(()), check_lineage)?;
 
-        let me = Author { epoch: catalog.epoch, store: Some(xxhash_rust::xxh3::xxh3_64(source.url.as_bytes())) };
-        let mut ownership = Ownership { store: me.store, ..latest.map(|it| it.ownership.clone()).unwrap_or_default() };
-        match latest {
+        let me = Author { epoch: catalog.epoch, home: source.home };
+        let mut ownership =
+            Ownership { home: me.home, ..latest.map(|(_, it)| it.ownership.clone()).unwrap_or_default() };
+        let tip = latest.map(|(number, it)| Tip {
+            author: it.author(),
+            number,
+            checkpoint: it.checkpoint.clone(),
+            at: it.at,
+        });
+        match tip {
             None => {}
             Some(_) if source.takes_over => {
                 ownership.predecessors.clear();
                 ownership.taken_over = Some((me, number - 1));
             }
-            Some(latest) if latest.author().is(me) && latest.checkpoint.lsn <= state.lsn => {}
-            Some(latest) => match ownership.predecessors.iter().position(|it| it.is(me)) {
-                Some(place) => ownership.predecessors.truncate(place),
-                None if continues(source.store, catalog, state.lsn, latest).await? => {
-                    ownership.predecessors.push(latest.author());
+            Some(tip) if tip.is_continued_by(source.store, state).await? => {
+                if !tip.author.is(me) && !tip.is_shut_out_by(source, state).await? {
+                    ownership.predecessors.push(tip);
                 }
-                None => return Err(refusal(FORKED)),
+                // It may have moved back, or its nodes may have several names for their store.
+                let place = ownership.predecessors.iter().position(|it| it.author.is(me));
+                ownership.predecessors.truncate(place.unwrap_or(usize::MAX));
+            }
+            Some(_) => match ownership.predecessors.iter().position(|it| it.author.is(me)) {
+                Some(place) if ownership.predecessors[place].is_continued_by(source.store, state).await? => {
+                    ownership.predecessors.truncate(place);
+                }
+                _ => return Err(refusal(FORKED)),
             },
         }
         match self.store.put_if_absent(&ObjectName::backup(), LINEAGE.encode(&lineage).into()).await? {
@@ -104,13 +171,32 @@ impl Backup {
     }
 }
 
-/// Whether the cluster that has this store, and this catalog at `lsn`, is known to have been in the state that a snapshot has.
-async fn continues(store: &Store, catalog: &Catalog, lsn: Lsn, snapshot: &BackupEntry) -> Result<bool> {
-    if snapshot.epoch() == catalog.epoch {
-        return Ok(snapshot.checkpoint.lsn <= lsn && catalog.history.backed_up_to == snapshot.at);
+impl Tip {
+    /// Whether the cluster that has this store, and is in this state, is known to have been in the state of the snapshot.
+    async fn is_continued_by(
+        &self,
+        store: &Store,
+        CheckpointState { catalog, lsn, .. }: &CheckpointState,
+    ) -> Result<bool> {
+        if catalog.history.remembers(&self.checkpoint) {
+            return Ok(true);
+        } else if self.author.home.store.is_some() {
+            return Ok(false);
+        }
+        // Before data version 17, a cluster recorded only the time of its last backup.
+        if self.author.epoch == catalog.epoch {
+            return Ok(self.checkpoint.lsn <= *lsn && self.at <= catalog.history.backed_up_to);
+        }
+        let Some(place) = catalog.ancestors.iter().position(|&it| it == self.author.epoch) else { return Ok(false) };
+        // A store that was filled from a backup has a later origin under each earlier number.
+        let origin = read_origin(store, place as u32 + 1).await?;
+        Ok(origin.catalog.ancestors.last() == Some(&self.author.epoch) && self.checkpoint.lsn <= origin.lsn)
     }
-    let Some(place) = catalog.ancestors.iter().position(|&it| it == snapshot.epoch()) else { return Ok(false) };
-    // A store that was filled from a backup has a later origin under each earlier number.
-    let origin = read_origin(store, place as u32 + 1).await?;
-    Ok(origin.catalog.ancestors.last() == Some(&snapshot.epoch()) && snapshot.checkpoint.lsn <= origin.lsn)
+
+    /// Whether a restore in place has taken its author's own store, so that it can never run again.
+    async fn is_shut_out_by(&self, source: &BackupSource<'_>, state: &CheckpointState) -> Result<bool> {
+        let Author { epoch, home } = self.author;
+        let Some(place) = state.catalog.ancestors.iter().position(|&it| it == epoch) else { return Ok(false) };
+        Ok(agree_if_known(home.store, source.home.store) && epoch_of(source.store, place as u32).await? == Some(epoch))
+    }
 }

@@ -55,6 +55,11 @@ impl StateMachine {
             }
             HistoryCommand::GiveUp { tables, why } => HistoryEdit::GiveUp { tables, why },
             HistoryCommand::NoteVacuum(table) => HistoryEdit::NoteVacuum(table),
+            HistoryCommand::Offer { name } => {
+                let kept = self.catalog.history.kept_by(find(&name)?);
+                let kept = kept.ok_or_else(|| Error::retry(format!("snapshot \"{name}\" has not been taken yet")))?;
+                HistoryEdit::Offer { name, checkpoint: kept.checkpoint.clone() }
+            }
             HistoryCommand::NoteBackup { name } => {
                 let kept = self.catalog.history.kept_by(find(&name)?);
                 HistoryEdit::NoteBackup(kept.map_or(UnixMillis::ZERO, |kept| kept.taken.wall))

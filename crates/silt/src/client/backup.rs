@@ -42,7 +42,7 @@ impl BackupOptions {
             let began = Instant::now();
             let source = BackupSource {
                 store: &snapshot.store,
-                url: &snapshot.store_url,
+                home: snapshot.home,
                 checkpoint: &snapshot.checkpoint,
                 takes_over: self.take_over,
             };
@@ -50,12 +50,19 @@ impl BackupOptions {
             // If a later backup has taken the snapshot away, that is the reason for whatever the copy has met.
             snapshot.renew().await?;
             let new = copied?;
+            snapshot.offer().await?;
             backup.commit(&new).await?;
             let seconds = began.elapsed().as_secs_f64();
             println!("Snapshot {} of the backup goes up to {}.", new.number, new.entry);
             println!("Copied {} in {seconds:.1} s.", megabytes(new.copied_bytes));
             if let Err(error) = snapshot.note_backed_up().await {
                 eprintln!("warning: the backup is good, but the cluster's metrics do not know of it: {error:#}");
+            }
+            if new.entry.is_of_a_successor() {
+                eprintln!(
+                    "warning: this cluster was restored, copied or moved from the one that owns the backup, so a restore needs \
+                     --snapshot to choose between them. If it has replaced that one, run this once with --take-over"
+                );
             }
             let pruned = backup.prune(&new).await.context("the older snapshots were not dropped")?;
             if let Some(Pruned { dropped, spared }) = pruned {

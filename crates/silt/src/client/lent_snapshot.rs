@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use silt_core::Lsn;
 use silt_core::catalog::Checkpoint;
+use silt_history::Home;
 use silt_store::Store;
 use tokio_postgres::{Client, Row};
 
@@ -33,8 +34,7 @@ pub struct LentSnapshot<'a> {
     name: String,
     pub checkpoint: Checkpoint,
     pub store: Store,
-    /// What the cluster's nodes call that store.
-    pub store_url: String,
+    pub home: Home,
 }
 
 fn checkpoint_in(row: &Row) -> Checkpoint {
@@ -79,7 +79,9 @@ impl ClusterAccess {
             }
         };
         let store = open_existing(&place, &variables).context("cannot reach the cluster's store; give --store")?;
-        Ok(LentSnapshot { access: self, name, checkpoint: checkpoint_in(row), store, store_url: row.get(2) })
+        let folder = self.connection.dir().and_then(|dir| dir.canonicalize().ok());
+        let home = Home::new(row.get(2), row.get(3), folder.as_deref());
+        Ok(LentSnapshot { access: self, name, checkpoint: checkpoint_in(row), store, home })
     }
 
     /// Nothing if the name is taken.
@@ -124,6 +126,13 @@ impl LentSnapshot<'_> {
     /// Fails if the snapshot has expired, or another command has taken its name.
     pub async fn renew(&self) -> Result<()> {
         self.run_if_ours("ALTER", LENT).await
+    }
+
+    /// Has the cluster remember the snapshot, so that it can later know it for its own in a backup.
+    pub async fn offer(&self) -> Result<()> {
+        self.run_if_ours("ALTER", "BACKING UP").await?;
+        // Another command may have taken the name just before that statement.
+        self.renew().await
     }
 
     pub async fn note_backed_up(&self) -> Result<()> {

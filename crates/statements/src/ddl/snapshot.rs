@@ -28,9 +28,8 @@ pub(super) enum SnapshotRequest {
         name: String,
         lifetime: Option<Duration>,
     },
-    NoteBackup {
-        name: String,
-    },
+    /// A step of `silt backup`.
+    NoteBackup(HistoryCommand),
     Drop {
         if_exists: bool,
         name: String,
@@ -49,9 +48,10 @@ pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<SnapshotRequest>> {
             lifetime: if tokens.is_at_end() { None } else { lifetime(tokens)? },
         }
     } else if tokens.eat("alter snapshot") {
-        match (tokens.name()?, tokens.eat("backed up")) {
-            (name, true) => SnapshotRequest::NoteBackup { name },
-            (name, false) => SnapshotRequest::Alter { name, lifetime: lifetime(tokens)? },
+        match tokens.name()? {
+            name if tokens.eat("backing up") => SnapshotRequest::NoteBackup(HistoryCommand::Offer { name }),
+            name if tokens.eat("backed up") => SnapshotRequest::NoteBackup(HistoryCommand::NoteBackup { name }),
+            name => SnapshotRequest::Alter { name, lifetime: lifetime(tokens)? },
         }
     } else if tokens.eat("drop snapshot") {
         SnapshotRequest::Drop { if_exists: tokens.eat("if exists"), name: tokens.name()? }
@@ -99,7 +99,7 @@ pub(super) async fn perform(
 ) -> Result<Defined> {
     let verb = match request {
         SnapshotRequest::Create { .. } => "CREATE SNAPSHOT",
-        SnapshotRequest::Alter { .. } | SnapshotRequest::NoteBackup { .. } => "ALTER SNAPSHOT",
+        SnapshotRequest::Alter { .. } | SnapshotRequest::NoteBackup(_) => "ALTER SNAPSHOT",
         SnapshotRequest::Drop { .. } => "DROP SNAPSHOT",
         SnapshotRequest::DropUnsaved => "DROP UNSAVED TABLES",
         SnapshotRequest::Vacuum(_) => "VACUUM",
@@ -126,7 +126,7 @@ pub(super) async fn perform(
             let lifetime_ms = lifetime.map(|lifetime| lifetime.as_millis() as u64);
             (propose(HistoryCommand::Renew { name, lifetime_ms }).await, None)
         }
-        SnapshotRequest::NoteBackup { name } => (propose(HistoryCommand::NoteBackup { name }).await, None),
+        SnapshotRequest::NoteBackup(command) => (propose(command).await, None),
         SnapshotRequest::DropUnsaved => {
             let tables = catalog.history.unsaved().map(|(departed, _)| departed.stand_in).collect();
             propose(HistoryCommand::GiveUp { tables, why: format!("{verb} gave them up") }).await?;
