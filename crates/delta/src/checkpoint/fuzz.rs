@@ -43,6 +43,7 @@ fn fuzz_manifest() {
     tablet.capture_image(checkpoint_lsn);
     let stored = StoredTablet { header: tablet.header(checkpoint_lsn).unwrap().clone(), spans: vec![vec![span()]] };
     let state = CheckpointState {
+        emptied: Vec::new(),
         lsn: checkpoint_lsn,
         catalog: Arc::new(catalog),
         sources: vec![("source".into(), 7)],

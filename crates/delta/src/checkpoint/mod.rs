@@ -89,7 +89,10 @@ pub async fn write_departed(
         return Ok(WrittenDeparted { saved: None, failures });
     }
     tablets.retain(|id, _| catalog.tablets.contains_key(id));
-    let manifest = Arc::new(Manifest { state: CheckpointState { catalog, sources: Vec::new(), ..*open }, tablets });
+    let manifest = Arc::new(Manifest {
+        state: CheckpointState { catalog, sources: Vec::new(), emptied: Vec::new(), ..*open },
+        tablets,
+    });
     Ok(WrittenDeparted { saved: Some((put(delta, store, manifest.clone(), open.lsn).await?, manifest)), failures })
 }
 
@@ -109,7 +112,7 @@ pub async fn write_pin(
         delta,
         store,
         latest,
-        CheckpointState { lsn: at, catalog, sources: Vec::new(), at: None, steady_time: None },
+        CheckpointState { lsn: at, catalog, sources: Vec::new(), at: None, steady_time: None, emptied: Vec::new() },
         Pack { open_checkpoint, others, repack_before: Lsn::ZERO, has_departed: false },
     )
     .await

@@ -77,7 +77,8 @@ mod tests {
     /// Its one source has reached ten times its LSN.
     fn state(lsn: u64) -> StateMachine {
         let (catalog, sources) = (Arc::new(Catalog::new(Epoch(1))), vec![("feed".to_owned(), 10 * lsn)]);
-        let origin = CheckpointState { lsn: Lsn(lsn), catalog, sources, at: None, steady_time: None };
+        let origin =
+            CheckpointState { lsn: Lsn(lsn), catalog, sources, at: None, steady_time: None, emptied: Vec::new() };
         StateMachine::restored(origin, Limits::default())
     }
 

@@ -51,7 +51,8 @@ pub async fn put_origin(store: &Store, state: &CheckpointState) -> Result<bool> 
     let Catalog { epoch, ancestors, checkpoint, .. } = Catalog::clone(&state.catalog);
     let catalog = Arc::new(Catalog { ancestors, checkpoint, ..Catalog::new(epoch) });
     let restores = catalog.restores();
-    let ours = Bytes::from(ORIGIN.encode(&CheckpointState { catalog, sources: Vec::new(), ..*state }));
+    let ours =
+        Bytes::from(ORIGIN.encode(&CheckpointState { catalog, sources: Vec::new(), emptied: Vec::new(), ..*state }));
     let earlier = count_restores(store).await?;
     let winner = match store.put_if_absent(&ObjectName::origin(restores), ours.clone()).await? {
         PutOutcome::Won => ours.clone(),

@@ -282,7 +282,7 @@ impl StateMachine {
         search: &mut Search,
     ) -> Outcome {
         let lsn = self.lsn;
-        self.catalog = plan.catalog;
+        let before = std::mem::replace(&mut self.catalog, plan.catalog);
         if let Some(source) = &commit.source {
             self.advance_source(source);
         }
@@ -293,16 +293,7 @@ impl StateMachine {
         }
         let mut batch_headers = commit.batch_headers();
         for decision in plan.decisions {
-            match decision {
-                Decision::Edit(Edit::TruncateTable { table }) if commit.keeps_departures => {
-                    self.emptied.insert(table, lsn);
-                }
-                Decision::Edit(Edit::CommitLoad { table, .. } | Edit::DropTable { table })
-                | Decision::CommitStaged { table, .. } => {
-                    self.emptied.remove(&table);
-                }
-                _ => {}
-            }
+            self.track_emptied(&before, &decision, commit.keeps_departures);
             match &decision {
                 Decision::Write(_) | Decision::WriteTo { .. } => {
                     let batch_header = batch_headers.next().expect("each write was planned from one outline");

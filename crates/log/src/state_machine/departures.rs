@@ -15,7 +15,7 @@ use std::sync::Arc;
 use silt_core::TableId;
 use silt_core::catalog::{Catalog, DepartedTable, Departure, Edit, HistoryEdit};
 
-use super::StateMachine;
+use super::{Decision, StateMachine};
 
 impl StateMachine {
     /// The edits that must follow one of a commit. `draft` is the catalog just before it, and the state machine's own is that before
@@ -38,10 +38,46 @@ impl StateMachine {
         changes.into_iter().map(|(key, to)| Edit::History(HistoryEdit::SetDeparted { key, to })).collect()
     }
 
+    /// Follows which tables are still empty, through all of a commit's decisions but its inline writes. `before` is the catalog before it.
+    pub(super) fn track_emptied(&mut self, before: &Catalog, decision: &Decision, keeps_departures: bool) {
+        match *decision {
+            Decision::Edit(Edit::TruncateTable { table }) if keeps_departures => {
+                self.emptied.entry(table).or_insert(self.lsn);
+            }
+            // `UNDROP` would bring it back empty.
+            Decision::Edit(Edit::DropTable { table })
+                if self.is_still_empty(table) && truncation(before, table).is_some() => {}
+            Decision::Edit(Edit::CommitLoad { table, .. } | Edit::DropTable { table })
+            | Decision::CommitStaged { table, .. } => {
+                self.emptied.remove(&table);
+            }
+            Decision::Edit(Edit::History(HistoryEdit::SetDeparted {
+                key: Departure::Truncated(table),
+                to: Some(ref inherited),
+            })) if !before.tables.contains_key(&table) => {
+                // Any of the tables that have had this truncation may be the one that has come back.
+                let holders = before.history.departed.values().filter(|it| it.stand_in == inherited.stand_in);
+                if let Some(&at) = holders.map(|it| self.emptied.get(&it.table)).min().flatten() {
+                    self.emptied.insert(table, at);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Forgets the dropped tables whose truncation has expired.
+    pub(super) fn prune_emptied(&mut self) {
+        let matters = |table| self.catalog.tables.contains_key(&table) || truncation(&self.catalog, table).is_some();
+        self.emptied = self.emptied.clone().into_iter().filter(|&(table, _)| matters(table)).collect();
+    }
+
+    fn is_still_empty(&self, table: TableId) -> bool {
+        self.emptied.get(&table).is_some_and(|&at| at < self.lsn)
+    }
+
     fn after_truncation(&self, draft: &Catalog, table: TableId) -> Changes {
-        let is_still_empty = self.emptied.get(&table).is_some_and(|&at| at < self.lsn);
         let kept = match truncation(draft, table) {
-            Some(last) if is_still_empty => Some(last.clone()),
+            Some(last) if self.is_still_empty(table) => Some(last.clone()),
             Some(last) if last.at == self.lsn || self.emptied.contains_key(&table) => None,
             _ => self.unfiled(draft, table),
         };

@@ -90,7 +90,7 @@ pub struct StateMachine {
     checkpoint_began: Option<LogTime>,
     #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
     last_ddl: LastDdl,
-    /// The tables that have not been written since they were truncated, and when that was.
+    /// The tables that have not been written since they were truncated, and when that was. A dropped one stays while its truncation is kept.
     #[serde(deserialize_with = "silt_core::envelope::bounded_map_since::<17, _, _, _>")]
     emptied: OrdMap<TableId, Lsn>,
 }
@@ -121,6 +121,9 @@ pub struct CheckpointState {
     /// The same moment by the clock that markers age by.
     #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
     pub steady_time: Option<UnixMillis>,
+    /// The tables that have not been written since they were truncated.
+    #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+    pub emptied: Vec<TableId>,
 }
 
 impl StateMachine {
@@ -150,9 +153,10 @@ impl StateMachine {
 
     /// The state with which a restored cluster begins.
     pub(crate) fn restored(origin: CheckpointState, limits: Limits) -> Self {
-        let CheckpointState { lsn, catalog, sources, at, steady_time } = origin;
+        let CheckpointState { lsn, catalog, sources, at, steady_time, emptied } = origin;
         let mut state = Self::with_limits(catalog.epoch, limits);
         catalog.tables.keys().for_each(|&table| state.recent.note_every_key(lsn, table));
+        state.emptied = emptied.into_iter().map(|table| (table, lsn)).collect();
         let (now, steady) = (at.unwrap_or(UnixMillis::ZERO), steady_time.map(SteadyClock::starting_at));
         Self { lsn, now, steady, catalog, sources: sources.into_iter().collect(), ..state }
     }
@@ -177,7 +181,14 @@ impl StateMachine {
     /// The state to save in a checkpoint. The last entry must be the one that began the checkpoint.
     pub fn checkpoint_state(&self) -> CheckpointState {
         let (at, steady_time) = (Some(self.now), self.steady.map(|clock| clock.now()));
-        CheckpointState { lsn: self.lsn, catalog: self.catalog.clone(), sources: self.sources(), at, steady_time }
+        CheckpointState {
+            lsn: self.lsn,
+            catalog: self.catalog.clone(),
+            sources: self.sources(),
+            at,
+            steady_time,
+            emptied: self.emptied.keys().copied().collect(),
+        }
     }
 
     pub(crate) fn sequences(&self) -> &OrdMap<String, u64> {
@@ -236,6 +247,9 @@ impl StateMachine {
         self.last_ddl.start_if_asked(self.lsn, header.command.commits());
         if matches!(header.command, Command::Maintain(Maintenance::History(HistoryCommand::NoteVacuum(_)))) {
             self.replies.forget_bounds();
+        }
+        if matches!(header.command, Command::Maintain(Maintenance::BeginCheckpoint)) {
+            self.prune_emptied();
         }
         let reply = match header.command {
             Command::Commit(commits) => Reply::Commit(self.decide_commits(&commits, &mut decisions)),
