@@ -9,8 +9,8 @@ from pathlib import Path
 
 import disks
 from backups_cases import finish, start
-from harness import Cluster, case, outcome
-from operator_cases import SMALL, Restored, run
+from harness import Cluster, case, outcome, until
+from operator_cases import SMALL, Restored, restored_in_place, run
 
 
 def back_up(cluster, place, *options):
@@ -31,10 +31,10 @@ def original_and_restored():
             yield original, restored, place
 
 
-def check_restores_as(place, values):
+def check_restores_as(place, values, *choice):
     code, said = finish(start("check", "--from", place))
     assert code == 0, f"the check says: {said}"
-    with Restored("--from", place) as new:
+    with Restored("--from", place, *choice) as new:
         got = outcome(new.connect(), "SELECT v FROM t ORDER BY v")
         assert got == [(value,) for value in values], f"the backup restores as {got}"
 
@@ -128,6 +128,80 @@ def a_check_reads_a_snapshot_that_has_a_lifetime():
 
 @case
 def a_rehearsal_that_backs_up_first_is_not_what_a_restore_gives():
-    with original_and_restored() as (_, rehearsal, place):
+    """A replacement that has not taken over looks the same, so a restore may not give the original's unasked either."""
+    with original_and_restored() as (_, rehearsal, place), tempfile.TemporaryDirectory() as store:
         back_up(rehearsal, place)
-        check_restores_as(place, ["first"])
+        code, said = finish(start("restore", "--from", place, "--store", store, "--no-start"))
+        assert code == 1 and "--snapshot 1" in said and "--snapshot 2" in said and not os.listdir(store), f"the restore says: {said}"
+        check_restores_as(place, ["first"], "--snapshot", 1)
+        check_restores_as(place, ["restored"], "--snapshot", 2)
+
+
+@case
+def a_cluster_that_was_restored_in_place_is_known_to_be_no_rehearsal():
+    with Cluster(*SMALL) as old, tempfile.TemporaryDirectory() as place:
+        run(old.connect(), "CREATE TABLE t (v TEXT PRIMARY KEY)", "INSERT INTO t VALUES ('first')")
+        old.silt("backup", "--to", place)
+        with restored_in_place(old) as new:
+            new.connect().execute("INSERT INTO t VALUES ('second')")
+            code, said = back_up(new, place)
+            assert code == 0, f"its backup says: {said}"
+        check_restores_as(place, ["first", "second"])
+
+
+@case
+def an_old_image_of_a_machine_adds_nothing_to_its_backup():
+    """It has the original's folder and store, a higher LSN, and a later backup in another place."""
+    with Cluster(*SMALL) as cluster, tempfile.TemporaryDirectory() as scratch:
+        place, image = f"{scratch}/place", f"{scratch}/image"
+        cluster.connect().execute("CREATE TABLE t (v TEXT PRIMARY KEY)")
+        cluster.silt("backup", "--to", place)
+        cluster.silt("down")
+        shutil.copytree(cluster.dir, image, ignore=shutil.ignore_patterns("query-*", "delta-*"))
+        cluster.up()
+        cluster.connect().execute("INSERT INTO t VALUES ('real')")
+        cluster.silt("backup", "--to", place)
+        cluster.silt("down")
+        shutil.rmtree(cluster.dir)
+        shutil.move(image, cluster.dir)
+        cluster.up()
+        run(cluster.connect(), *["INSERT INTO t VALUES ('of the image')"] * 300)
+        cluster.silt("backup", "--to", f"{scratch}/other")
+        code, said = back_up(cluster, place, "--keep", 1)
+        assert (code, numbers(place)) == (1, [1, 2]), f"the place has {numbers(place)} after: {said}"
+
+
+@case
+def a_fresh_copy_with_the_same_store_url_drops_nothing_and_does_not_shut_out_the_original():
+    with Cluster(*SMALL, "--store", "emulator", "--calm") as original, tempfile.TemporaryDirectory() as place:
+        original.silt("backup", "--to", place)
+        original.silt("down")
+        copy = Cluster()
+        copy.options = original.options
+        shutil.copytree(original.dir, copy.dir, dirs_exist_ok=True, ignore=shutil.ignore_patterns("query-*", "delta-*"))
+        with copy:
+            back_up(copy, place, "--keep", 1)
+        original.up()
+        code, said = back_up(original, place)
+        assert code == 0 and 1 in numbers(place), f"the place has {numbers(place)}, and the original's backup says: {said}"
+
+
+@case
+def a_backup_that_is_killed_as_it_commits_does_not_shut_out_its_own_cluster():
+    """History is off, so the cluster no longer keeps that snapshot when the next backup begins."""
+    place, committing, is_killed = "s3://silt/backup", threading.Event(), threading.Event()
+
+    def hold_the_commit(request):
+        if request.command == "PUT" and "/snapshots/" in request.path:
+            committing.set()
+            is_killed.wait()
+
+    with disks.Store() as store, Cluster(*SMALL, "--set", "history.retention=0s") as cluster:
+        store.hook = hold_the_commit
+        first = start("backup", "--dir", cluster.dir, "--to", place)
+        assert committing.wait(60)
+        first.kill()
+        is_killed.set()
+        until(lambda: store.keys("backup/snapshots/"), what="the commit")
+        code, said = back_up(cluster, place, "--keep", 1)
+        assert code == 0 and "dropped: 1" in said, f"the next backup says: {said}"

@@ -78,6 +78,16 @@ def a_truncation_that_is_repeated_is_still_undone_control():
 
 
 @case
+def a_truncation_that_is_repeated_after_an_undrop_is_still_undone():
+    check_undo(["TRUNCATE t", *["DROP TABLE t", "UNDROP TABLE t", "TRUNCATE t"] * 2, UNTRUNCATE], [1, 2])
+
+
+@case
+def rows_that_an_undrop_brings_back_count_as_written():
+    check_undo(["TRUNCATE t", "INSERT INTO t VALUES (3)", "TRUNCATE t; DROP TABLE t", "UNDROP TABLE t", "TRUNCATE t", UNTRUNCATE], [3])
+
+
+@case
 def a_dropped_table_is_saved_by_nodes_that_never_held_it():
     """Its replicas stay down. It has files, tombstones and rows in packs, and a fold since the last checkpoint."""
     with Cluster(*SMALL, "--delta-nodes", 4, "--set", RARE_CHECKPOINTS) as cluster:
@@ -129,7 +139,7 @@ def checkpoints_wait_for_a_dropped_table_until_an_operator_gives_it_up():
         assert got[1] == "CREATE SNAPSHOT" and "DROP UNSAVED TABLES gave them up" in got[2], f"giving it up led to {got}"
 
 
-def lose_what_jobs_wrote(settings, pattern="*", restarts=False, mistake=(), undo=()):
+def lose_what_jobs_wrote(settings, pattern="*", restarts=False, mistake=(), undo=(), harm=os.remove):
     """Two folds follow the last checkpoint. The table has deleted keys with versions, and gains a column between them."""
     with Cluster(*SMALL, "--set", f"{RARE_CHECKPOINTS},{settings}") as cluster:
         db, query = cluster.connect(), "SELECT count(*), sum(k * v), sum(length(s)), sum(extra) FROM t"
@@ -143,7 +153,7 @@ def lose_what_jobs_wrote(settings, pattern="*", restarts=False, mistake=(), undo
         run(db, *mistake)
         lost = objects(cluster, pattern) - before
         assert lost
-        lose = lambda: [os.remove(path) for path in lost]
+        lose = lambda: [harm(path) for path in lost]
         restart_delta_nodes(cluster, lose) if restarts else lose()
         taken = outcome(cluster.connect(options="-c statement_timeout=200s"), "CREATE SNAPSHOT later")
         assert taken == "CREATE SNAPSHOT", f"a snapshot gave {taken}"

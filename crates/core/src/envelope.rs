@@ -39,7 +39,7 @@ impl Format {
     pub fn wrap(&self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
         let start = out.len();
         out.extend_from_slice(&self.magic);
-        out.extend_from_slice(&DATA_VERSION.to_le_bytes());
+        out.extend_from_slice(&version::being_written().to_le_bytes());
         write(out);
         let checksum = crc32fast::hash(&out[start..]);
         out.extend_from_slice(&checksum.to_le_bytes());

@@ -15,6 +15,7 @@
 //! `docs/formats.md` has the steps.
 
 use std::cell::Cell;
+use std::thread::LocalKey;
 
 use serde::{Deserialize, Deserializer};
 
@@ -58,6 +59,7 @@ pub const PROTOCOL_VERSION: u16 = 17;
 thread_local! {
     /// Serde has no way to hand context to a nested field. Decoding never yields, so the thread can carry it.
     static BEING_READ: Cell<u16> = const { Cell::new(DATA_VERSION) };
+    static BEING_WRITTEN: Cell<u16> = const { Cell::new(DATA_VERSION) };
 }
 
 /// Reads a field that was added in data version `ADDED`. Older data has no bytes for it, and gets the default.
@@ -77,17 +79,31 @@ pub fn being_read() -> u16 {
 
 /// Runs `decode` on data of this version.
 pub fn reading_as<T>(version: u16, decode: impl FnOnce() -> T) -> T {
+    with_version(&BEING_READ, version, decode)
+}
+
+pub(crate) fn being_written() -> u16 {
+    BEING_WRITTEN.get()
+}
+
+/// Runs `encode` with this version on its envelopes, though with today's layouts. It is only for making a lost object again, whose
+/// checksum then shows whether those were the same.
+pub fn writing_as<T>(version: u16, encode: impl FnOnce() -> T) -> T {
+    with_version(&BEING_WRITTEN, version, encode)
+}
+
+fn with_version<T>(key: &'static LocalKey<Cell<u16>>, version: u16, work: impl FnOnce() -> T) -> T {
     /// Restores the version after a panic too, since query threads outlive those.
-    struct RestoreVersion(u16);
+    struct RestoreVersion(&'static LocalKey<Cell<u16>>, u16);
 
     impl Drop for RestoreVersion {
         fn drop(&mut self) {
-            BEING_READ.set(self.0);
+            self.0.set(self.1);
         }
     }
 
-    let _restore = RestoreVersion(BEING_READ.replace(version));
-    decode()
+    let _restore = RestoreVersion(key, key.replace(version));
+    work()
 }
 
 /// Refuses data that a newer build wrote. `what` names it in the error.

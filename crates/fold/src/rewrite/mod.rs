@@ -23,6 +23,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{File, Job};
 use silt_core::object::Publisher;
+use silt_core::version::{DATA_VERSION, writing_as};
 use silt_core::{Epoch, Error, FileId, HashRange, JobId, ObjectName, Result, Schema};
 use silt_delta::Marker;
 use silt_host::{Cores, Host};
@@ -100,8 +101,8 @@ impl Rewrite {
     }
 
     /// It must give these files again, byte for byte, and puts only their `lost` objects.
-    pub fn repeating(self, files: Vec<Arc<File>>, lost: BTreeSet<ObjectName>) -> Self {
-        Self { originals: Some(Arc::new(Originals { files, lost })), ..self }
+    pub fn repeating(self, files: Vec<Arc<File>>, lost: BTreeSet<ObjectName>, version: u16) -> Self {
+        Self { originals: Some(Arc::new(Originals { files, lost, version })), ..self }
     }
 
     /// Merges the runs into files that do not overlap each other. Another call makes other files.
@@ -197,7 +198,9 @@ impl Rewrite {
         let (cores, store) = (self.cores.clone(), self.store.clone());
         let originals = self.originals.clone();
         self.uploads.spawn(async move {
-            let (file, objects) = cores.background(move || builder.finish(id, parquet_name, index_name)).await?;
+            let version = originals.as_ref().map_or(DATA_VERSION, |originals| originals.version);
+            let finish = move || writing_as(version, || builder.finish(id, parquet_name, index_name));
+            let (file, objects) = cores.background(finish).await?;
             if let Some(originals) = originals {
                 for (name, bytes) in originals.lost_among(&file, objects)? {
                     store.put_again(&name, bytes).await?;

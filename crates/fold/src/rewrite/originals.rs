@@ -12,6 +12,8 @@ use super::file_builder::FileBuilder;
 pub(super) struct Originals {
     pub files: Vec<Arc<File>>,
     pub lost: BTreeSet<ObjectName>,
+    /// The data version that they are taken to have had.
+    pub version: u16,
 }
 
 impl Originals {

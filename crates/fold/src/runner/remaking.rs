@@ -10,7 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{File, JobOutput, Tablet};
-use silt_core::{Error, ObjectName, PartId, Result};
+use silt_core::version::DATA_VERSION;
+use silt_core::{Error, ErrorKind, ObjectName, PartId, Result};
 use silt_delta::ReplayedJob;
 use silt_host::rpc::Request;
 use silt_part::DeleteBitmap;
@@ -84,8 +85,15 @@ async fn remake_job(
         memory.reserve(memory::needed_bytes(&catalog, &job, input_bytes, file_bytes, &context.settings)).await;
     let (inputs, markers) = JobReader::open_again(context, replayed).await?;
     if output.files.iter().flat_map(|file| File::objects(file)).any(|name| lost.contains(name)) {
-        let rewrite = rewrite_for(context, &catalog, &job, file_bytes).repeating(output.files.clone(), lost.clone());
-        write_files(rewrite, &inputs, markers).await?;
+        let write = |version| {
+            let rewrite = rewrite_for(context, &catalog, &job, file_bytes);
+            write_files(rewrite.repeating(output.files.clone(), lost.clone(), version), &inputs, markers.clone())
+        };
+        match write(DATA_VERSION).await {
+            // The job may be from just before an upgrade.
+            Err(error) if error.kind == ErrorKind::Corrupt => write(DATA_VERSION - 1).await?,
+            written => written?,
+        };
     }
     for name in lost {
         let mut object = Vec::new();

@@ -108,12 +108,12 @@ async fn checkpoint_if_due(
         }
         verified => verified?,
     }
-    lost.verify_packs(context, &Manifest::read(store, &checkpoint).await?).await?;
     if !is_urgent {
         // A snapshot from just before the checkpoint LSN may be about to be pinned.
         sleep_until(started + settings.horizon_lag / 3).await;
     }
     wait_for_replicas(context, checkpoint_lsn).await?;
+    lost.verify_packs(context, &Manifest::read(store, &checkpoint).await?).await?;
     let fence = context.fence();
     let excused = if is_urgent { lost.never_logged.clone() } else { BTreeSet::new() };
     let checkpoint = match fence.confirm_checkpoint(checkpoint, catalog.checkpoint.as_ref(), &excused).await {

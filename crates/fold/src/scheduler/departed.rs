@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use silt_core::catalog::{Catalog, Tablet};
 use silt_core::{Error, ErrorKind, Result, TableId};
-use silt_delta::checkpoint::{Manifest, WrittenDeparted, write_departed};
+use silt_delta::checkpoint::{WrittenDeparted, write_departed};
 use silt_log::{CheckpointState, HistoryCommand, Maintenance};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -81,8 +81,11 @@ impl DepartedSaver {
         };
         let WrittenDeparted { saved, failures } = written?;
         if let Some((saved, manifest)) = saved {
-            let stored = Manifest::read(store, &saved).await?;
-            lost.verify_packs(context, &stored).await?;
+            // The fence waits for one that the store is slow to show.
+            if store.get_if_present(&saved.manifest).await?.is_some_and(|stored| stored != manifest.encode()) {
+                return Err(Error::retry(format!("the object store has damaged {}", saved.manifest)));
+            }
+            lost.verify_packs(context, &manifest).await?;
             context.fence().save_departed(saved, &manifest).await?;
         }
         for (&table, error) in failures.iter().filter(|(_, error)| error.kind == ErrorKind::Corrupt) {

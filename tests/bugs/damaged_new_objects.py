@@ -1,0 +1,63 @@
+"""A store that damages an object while the log can still make it again."""
+
+import threading
+from pathlib import Path
+
+import disks
+from harness import Cluster, case, outcome
+from operator_cases import SMALL, run
+from unsaved_rows import KEYS, RARE_CHECKPOINTS, TABLE, lose_what_jobs_wrote, message_of, restart_delta_nodes
+
+MANY_FILES = "fold.small_tablet_bytes=0,fold.min_file_bytes=1MiB"
+
+
+def flipped(body):
+    middle = len(body) // 2
+    return body[:middle] + bytes([body[middle] ^ 1]) + body[middle + 1 :]
+
+
+def flip_a_bit(path):
+    Path(path).write_bytes(flipped(Path(path).read_bytes()))
+
+
+@case
+def files_indexes_and_bitmaps_with_a_flipped_bit_are_made_again():
+    lose_what_jobs_wrote(MANY_FILES, harm=flip_a_bit)
+
+
+@case
+def damaged_files_are_made_again_after_a_restart():
+    lose_what_jobs_wrote("fold.small_tablet_bytes=16MiB", restarts=True, harm=flip_a_bit)
+
+
+@case
+def a_dropped_tables_damaged_file_is_made_again():
+    lose_what_jobs_wrote(MANY_FILES, "*.parquet", mistake=["DROP TABLE t"], undo=["UNDROP TABLE t"], harm=flip_a_bit)
+
+
+def damage_the_first_pack(mistake=(), undo=()):
+    with disks.Store() as store, Cluster(*SMALL, "--store=s3://silt/own", "--set", RARE_CHECKPOINTS) as cluster:
+        db, first = cluster.connect(), threading.Lock()
+
+        def damage(request):
+            if request.command == "PUT" and request.path.endswith(".pack") and first.acquire(blocking=False):
+                store.s3.put_object(Bucket="silt", Key=request.path.removeprefix("/silt/"), Body=flipped(request.body))
+                return 200, {"etag": '"0"'}, b""
+
+        run(db, TABLE, "ALTER SYSTEM SET folding = off", "CREATE SNAPSHOT first")
+        store.hook = damage
+        run(db, "INSERT INTO t VALUES (1), (2)", *mistake, "CREATE SNAPSHOT second")
+        assert first.locked()
+        restart_delta_nodes(cluster)
+        got = [message_of(cluster.connect(), it) for it in undo], disks.answer(cluster, KEYS)
+        assert got[1] == [(1,), (2,)], f"the table gives {got}"
+
+
+@case
+def a_checkpoint_whose_pack_is_damaged_is_taken_again():
+    damage_the_first_pack()
+
+
+@case
+def a_dropped_table_whose_pack_is_damaged_is_saved_again():
+    damage_the_first_pack(["DROP TABLE t"], ["UNDROP TABLE t"])
