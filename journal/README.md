@@ -413,6 +413,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [H-16: After `RESTORE TABLE` from a namesake, `VACUUM FULL` does not name the table's clones](bugs/h-16-notice-forgets-clones.md)
 - [H-20: A new file that is damaged, and not absent, is not made again](bugs/h-20-a-damaged-new-file.md)
 - [H-21: A rehearsal that backs up first is what a restore gives](bugs/h-21-a-rehearsal-is-the-latest-snapshot.md)
+- [H-30: A lost file that `1cfe6aed` wrote cannot be made again](bugs/h-30-a-file-from-before-an-upgrade.md)
+- [A-390: An `ALTER TABLE` that rewrites a table counts as its last `TRUNCATE`](bugs/a-390-a-rewrite-passes-for-a-truncation.md)
+- [A-392: A table that `1cfe6aed` undropped can be undropped again by its former owner](bugs/a-392-undropped-before-the-upgrade.md)
 - [H-22: `silt check` passes over snapshots that have a lifetime](bugs/h-22-a-check-skips-snapshots.md)
 - [I-10: A log node that is refused for its store has already displaced the running one](bugs/i-10-refused-node-displaces-another.md)
 - [I-11: The last shard cannot drop its table and add it again](bugs/i-11-last-shard-cannot-return.md)

@@ -25,7 +25,18 @@ But a rehearsal that backs up *first* looks exactly like a replacement.
 | Every restored cluster needs a flag | Safe, but a scheduled backup would fail just after a disaster, when it matters most. |
 | **It may add, and needs the flag only to drop the other's snapshots and shut it out** | Chosen. |
 
-**What is left.** Until the original backs up again, such a rehearsal's snapshot is the latest. A restore says that it is of a restored cluster.
+Until the original backs up again, such a rehearsal's snapshot is the latest ([H-21](bugs/h-21-a-rehearsal-is-the-latest-snapshot.md)).
+
+| a restore then | |
+|---|---|
+| Gives the latest, and says whose it is | It was so at first. A rehearsal's rows pass for the real ones. |
+| Gives the original's | A replacement that never took over would go back to the day of the disaster. |
+| Goes by whether the original still ran | One that is stopped or out of reach looks lost. |
+| **Is refused, and names both** | Chosen. |
+
+A copy may have the original's epoch, URL and a higher LSN. So whether a cluster *has* a snapshot is judged by its own log, which names the snapshot's manifest before the backup commits it.
+
+**What is left.** An image of a whole machine, taken since the last backup, is the original in all that Silt can see. The first of the two to back up may drop the snapshots of their common past, and the other is refused.
 And if nobody takes over, an old cluster that returns can add a snapshot, after which its replacement is refused until the flag is given. No snapshot is destroyed in either case.
 
 ## Other leads

@@ -4,8 +4,11 @@
 
 **How it showed.** The copy's `silt backup --keep 1` dropped the original's only snapshot, and the original was then refused.
 
-**Cause.** An author is known by its epoch and its store's URL, and such a copy has both.
+**Cause.** An author was known by its epoch and its store's URL, and such a copy has both.
 
-**Open.** Requiring the cluster's `backed_up_to` to match the latest snapshot would stop the copy. By reading, it would also refuse the original after a backup that was killed between its commit and its note. The cluster needs to record a snapshot before that commits, which is a change of format. No fix has been tried.
+**Fix.** A cluster records each snapshot in its log before the backup commits it, and may add only to a snapshot that it has on record. A restored cluster inherits the record. For a snapshot of `1cfe6aed`, the time of the cluster's last backup stands in.
+Two copies that both have the latest snapshot are told apart by their endpoints and folders as well as their URLs. See [Sharing a backup](../sharing-a-backup.md).
 
-**Tests.** The cases of A-323 in `tests/bugs/past_and_backups.py`.
+**Tests.** The cases of A-323.
+
+**Cost.** The catalog has the last 32 snapshots of each place, and 1,024 in all. A place whose latest has fallen out of that needs `--take-over` once. So does one whose last backup by `1cfe6aed` was killed just as it committed.

@@ -4,8 +4,10 @@
 
 **How it showed.** `RESTORE TABLE … BEFORE TRUNCATE` succeeded, and gave no rows.
 
-**Cause.** `StateMachine::emptied` is in no checkpoint's manifest.
+**Cause.** `StateMachine::emptied` was in no checkpoint's manifest, and a drop forgot it.
 
-**Open.** Keeping it there is a change of format. No fix has been tried.
+**Fix.** A manifest has it, and an undropped table inherits it with its truncation.
 
-**Tests.** The cases of A-326 in `tests/bugs/past_and_backups.py`.
+**Tests.** The cases of A-326.
+
+**Cost.** A few bytes of each manifest for each table that is still empty.

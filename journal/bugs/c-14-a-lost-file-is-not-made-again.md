@@ -10,4 +10,4 @@
 
 **Cost.** Writes are refused once the log is full, if the file cannot be made again. Each tablet that has lost a file reads the log once more.
 
-**Not changed.** A checkpoint looks only for each new object's first byte, so it does not notice one that is there but damaged.
+A file that is there but damaged was left to [H-20](h-20-a-damaged-new-file.md).

@@ -2,9 +2,18 @@
 
 **How it showed.** The model that fixed [C-14](c-14-a-lost-file-is-not-made-again.md) found it. A fold's file was cut short before the next checkpoint, which finished all the same. The table then gave `XX001`. `1cfe6aed` does the same.
 
-**Cause.** A checkpoint reads only the first byte of each new object.
+**Cause.** A checkpoint read only the first byte of each new object. That was so for its own packs too, and for those of dropped tables.
 
-**Open.** No fix has been tried. That read also gives the object's size, so a cut could be noticed with no more requests. A flipped bit would take a read of every new file.
-A runner can make the bytes again, but would have to delete the damaged object first.
+**Fix.** Before a checkpoint finishes, the delta nodes read every new file, index, bitmap and pack against its checksums. A job's damaged object is made again, and replaces the damage in one put. For a damaged pack, the checkpoint is taken again.
 
-**Test.** The case of H-20.
+| option | |
+|---|---|
+| Compare sizes | Free, but it misses a flipped bit. |
+| A runner reads its output before the swap | It misses damage in the half minute that follows, and reads files that no checkpoint ever needs. |
+| The leader reads them | A log node has neither the memory nor the link. |
+| **The delta nodes share the reading** | Chosen, and the only one built. |
+
+**Tests.** The cases of H-20.
+
+**Cost.** Each new object that lasts until a checkpoint is read once more, and the checkpoint waits for that. A delta node holds 16 MiB or one file for it, outside the memory of its jobs.
+A damaged file that cannot be made again now holds checkpoints back, as a missing one does. The files of loads and clones are not read, since the log could not mend them.

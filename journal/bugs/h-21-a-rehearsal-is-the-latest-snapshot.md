@@ -4,6 +4,9 @@
 
 **Cause.** Nothing tells that rehearsal from a real replacement, whose snapshot must be the latest.
 
-**Open.** Requiring `--take-over` of every restored cluster would close it, but would stop a replacement's scheduled backups until someone gave the flag. See [Sharing a backup](../sharing-a-backup.md).
+**Fix.** Such a backup still succeeds, and warns. While it is the latest, a restore without `--snapshot` is refused, and names the last snapshot of each cluster. `--take-over`, or the original's next backup, ends that.
+A cluster that was restored in place has shut the original out, so it leaves no doubt. See [Sharing a backup](../sharing-a-backup.md).
 
-**Test.** The case of H-21.
+**Tests.** The cases of H-21. The first had expected the original's snapshot unasked. For a real replacement that would lose all that it has backed up, so it now expects the refusal, and restores both choices.
+
+**Cost.** Restoring the backup of a replacement that never took over needs `--snapshot`.

@@ -1,5 +1,6 @@
 """A store that damages an object while the log can still make it again."""
 
+import tarfile
 import threading
 from pathlib import Path
 
@@ -61,3 +62,16 @@ def a_checkpoint_whose_pack_is_damaged_is_taken_again():
 @case
 def a_dropped_table_whose_pack_is_damaged_is_saved_again():
     damage_the_first_pack(["DROP TABLE t"], ["UNDROP TABLE t"])
+
+
+@case
+def a_file_that_the_release_wrote_is_made_again():
+    """`1cfe6aed` folded the keys 1 and 2 after its last checkpoint."""
+    cluster = Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB")
+    cluster.options[:2] = "--port", 18000
+    with tarfile.open(Path(__file__).with_name("old-fresh-fold.tar.gz")) as archive:
+        archive.extractall(cluster.dir, [it for it in archive if "/jobs/" not in it.name])
+    with cluster:
+        taken = outcome(cluster.connect(options="-c statement_timeout=90s"), "CREATE SNAPSHOT later")
+        got = taken, disks.answer(cluster, KEYS)
+        assert got == ("CREATE SNAPSHOT", [(1,), (2,)]), f"a snapshot and the table give {got}"

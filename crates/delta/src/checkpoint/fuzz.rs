@@ -51,7 +51,7 @@ fn fuzz_manifest() {
         steady_time: None,
     };
     let checkpoint = Checkpoint { lsn: checkpoint_lsn, manifest: "manifest".into() };
-    fuzz(&[Manifest { state, tablets: [(CHUNK.tablet, stored)].into() }.encode()], |input| {
+    fuzz(&[Manifest { state, tablets: [(CHUNK.tablet, stored)].into(), version: 0 }.encode()], |input| {
         Manifest::decode(&reseal(input), &checkpoint).map(|manifest| manifest.objects()).ok();
     });
 }

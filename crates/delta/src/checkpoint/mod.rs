@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Checkpoint, MemberState};
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
+use silt_core::version::DATA_VERSION;
 use silt_core::{Error, Lsn, ObjectName, Result, TableId, TabletId};
 use silt_host::Cores;
 use silt_log::CheckpointState;
@@ -90,6 +91,7 @@ pub async fn write_departed(
     }
     tablets.retain(|id, _| catalog.tablets.contains_key(id));
     let manifest = Arc::new(Manifest {
+        version: DATA_VERSION,
         state: CheckpointState { catalog, sources: Vec::new(), emptied: Vec::new(), ..*open },
         tablets,
     });
@@ -142,7 +144,7 @@ async fn save(
     };
     let stored = futures::future::try_join_all(Vec::from_iter(requests.values().map(ask))).await?;
     let tablets = requests.into_values().flatten().zip(stored.into_iter().flatten()).collect();
-    put(delta, store, Arc::new(Manifest { state, tablets }), pack.open_checkpoint).await
+    put(delta, store, Arc::new(Manifest { state, tablets, version: DATA_VERSION }), pack.open_checkpoint).await
 }
 
 async fn put(delta: &DeltaClient, store: &Store, manifest: Arc<Manifest>, open_checkpoint: Lsn) -> Result<Checkpoint> {
@@ -159,6 +161,9 @@ async fn put(delta: &DeltaClient, store: &Store, manifest: Arc<Manifest>, open_c
 pub struct Manifest {
     pub state: CheckpointState,
     pub(crate) tablets: BTreeMap<TabletId, StoredTablet>,
+    /// The data version that it was written with.
+    #[serde(skip, default = "silt_core::version::being_read")]
+    pub version: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,10 +182,10 @@ impl Manifest {
     pub async fn read_as_history(store: &Store, cores: &Cores, checkpoint: &Checkpoint) -> Result<Self> {
         let (bytes, checkpoint) = (store.get(&checkpoint.manifest).await?, checkpoint.clone());
         let decode = move || {
-            let Self { mut state, mut tablets } = Self::decode(&bytes, &checkpoint)?;
+            let Self { mut state, mut tablets, version } = Self::decode(&bytes, &checkpoint)?;
             Arc::make_mut(&mut state.catalog).drop_transient();
             tablets.retain(|id, _| state.catalog.tablets.contains_key(id));
-            Ok(Self { state, tablets })
+            Ok(Self { state, tablets, version })
         };
         cores.foreground(decode).await
     }

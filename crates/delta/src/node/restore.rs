@@ -52,7 +52,7 @@ pub async fn restore(
     let store = node.read_progress.counting(&node.store);
     let bytes = read(node, || store.get(&checkpoint.manifest)).await?;
     let of = checkpoint.clone();
-    let Manifest { state, mut tablets } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
+    let Manifest { state, mut tablets, .. } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
     if matches!(purpose, Purpose::Following) {
         node.forget_lost_manifest();
     }

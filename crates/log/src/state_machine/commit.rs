@@ -16,6 +16,7 @@ use silt_core::{ClusterTaskId, ColumnDefault, Error, Lsn, Result, SchemaVersion,
 
 use super::StateMachine;
 use super::checks::require;
+use super::departures::Rewrites;
 use super::recent::Search;
 use crate::bounds::CommitCost;
 use crate::proposal::{BatchHeader, Commit, Decision, StagingPiece};
@@ -69,6 +70,10 @@ impl StateMachine {
         for commit in commits {
             let plan = self.plan(commit, first_batch, &mut search).and_then(|plan| {
                 self.ddl = self.ddl.with(&plan.cost, &self.catalog, &plan.catalog, spent_bytes)?;
+                for edit in rewrites.corrections(&plan.catalog) {
+                    Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
+                    plan.decisions.push(Decision::Edit(edit));
+                }
                 Ok(plan)
             });
             let outcome = match plan {
@@ -173,6 +178,7 @@ impl StateMachine {
         }
 
         let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new(), cost: CommitCost::default() };
+        let mut rewrites = Rewrites::default();
         let mut aliases: Vec<(TableId, TableId)> = Vec::new();
         let mut actor = RoleId::ADMIN;
         let task =
@@ -216,6 +222,9 @@ impl StateMachine {
                         check_not_fed(&plan.catalog, &edit, task)?;
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
                             aliases.push((*alias, *table));
+                        }
+                        if commit.keeps_departures {
+                            rewrites.note(&plan.catalog, ddl, &edit);
                         }
                         let corrections = commit.keeps_departures.then(|| self.departure_edits(&plan.catalog, &edit));
                         for edit in [edit].into_iter().chain(corrections.into_iter().flatten()) {

@@ -9,13 +9,16 @@
 //! | either, in the entry that loaded or restored the table | the rows that it was given |
 //! | `TRUNCATE` with no write since the last | the rows from before that last one |
 //! | `TRUNCATE`, `DROP` and `UNDROP` in turn | the truncated rows, for the table that has come back |
+//! | an `ALTER TABLE` that empties the table to write its rows again | whatever was kept before |
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silt_core::TableId;
 use silt_core::catalog::{Catalog, DepartedTable, Departure, Edit, HistoryEdit};
 
 use super::{Decision, StateMachine};
+use crate::Ddl;
 
 impl StateMachine {
     /// The edits that must follow one of a commit. `draft` is the catalog just before it, and the state machine's own is that before
@@ -106,6 +109,29 @@ impl StateMachine {
         let table = &draft.tables[&id];
         let is_passed_over = draft.has_history(table) && !draft.would_keep(self.lsn, table);
         (is_passed_over && self.catalog.tables.contains_key(&id)).then(|| Arc::new(draft.departing(self.lsn, id)))
+    }
+}
+
+/// The tables that a commit has emptied only to rewrite them, each with the truncation that it had before. The rewrite's own stays
+/// filed until the commit's end, since a `DROP` or `TRUNCATE` that follows needs those rows.
+#[derive(Default)]
+pub(super) struct Rewrites(BTreeMap<TableId, Option<Arc<DepartedTable>>>);
+
+impl Rewrites {
+    /// `draft` is the catalog just before the edit.
+    pub fn note(&mut self, draft: &Catalog, ddl: &Ddl, edit: &Edit) {
+        let &Edit::TruncateTable { table } = edit else { return };
+        if matches!(ddl, Ddl::AlterTable { .. }) {
+            self.0.entry(table).or_insert_with(|| truncation(draft, table).cloned());
+        } else {
+            self.0.remove(&table);
+        }
+    }
+
+    pub fn corrections(mut self, end: &Catalog) -> Vec<Edit> {
+        self.0.retain(|table, _| end.tables.contains_key(table) && truncation(end, *table).is_some());
+        let put_back = |(table, to)| Edit::History(HistoryEdit::SetDeparted { key: Departure::Truncated(table), to });
+        self.0.into_iter().map(put_back).collect()
     }
 }
 

@@ -264,6 +264,16 @@ impl PastStatement<'_> {
         self.check_creatable(&name)?;
         let (origin, departed) = self.departed(Departure::Dropped(name.clone()), &name, absent).await?;
         let table = origin.catalog().tables[&departed.stand_in].clone();
+        // Before data version 17 nothing recorded an `UNDROP`, so any later relative may be this very table.
+        let is_anothers_now = |it: &Arc<Table>| {
+            (it.id > departed.table && it.is_related_to(&table))
+                && self.now.access.check_owner(self.role, &Object::Relation(it.name.clone())).is_err()
+        };
+        if origin.manifest.version < 17 && self.now.tables.values().any(is_anothers_now) {
+            return Err(denied(format!(
+                "permission denied to undrop {name}, perhaps a second time: this needs SUPERUSER"
+            )));
+        }
         let mut acl = Acl { owner: departed.owner, ..origin.catalog().access.relation(&table.name).clone() };
         let (kind, doubt) = if departed.is_undropped {
             acl.owner = self.role;
