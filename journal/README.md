@@ -415,6 +415,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [H-21: A rehearsal that backs up first is what a restore gives](bugs/h-21-a-rehearsal-is-the-latest-snapshot.md)
 - [H-30: A lost file that `1cfe6aed` wrote cannot be made again](bugs/h-30-a-file-from-before-an-upgrade.md)
 - [A-390: An `ALTER TABLE` that rewrites a table counts as its last `TRUNCATE`](bugs/a-390-a-rewrite-passes-for-a-truncation.md)
+- [A-391: Any copy of a cluster passes for the author of the backups of `1cfe6aed`](bugs/a-391-an-upgraded-copy.md)
 - [A-392: A table that `1cfe6aed` undropped can be undropped again by its former owner](bugs/a-392-undropped-before-the-upgrade.md)
 - [H-22: `silt check` passes over snapshots that have a lifetime](bugs/h-22-a-check-skips-snapshots.md)
 - [I-10: A log node that is refused for its store has already displaced the running one](bugs/i-10-refused-node-displaces-another.md)

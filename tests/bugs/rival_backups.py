@@ -129,10 +129,10 @@ def a_check_reads_a_snapshot_that_has_a_lifetime():
 @case
 def a_rehearsal_that_backs_up_first_is_not_what_a_restore_gives():
     """A replacement that has not taken over looks the same, so a restore may not give the original's unasked either."""
-    with original_and_restored() as (_, rehearsal, place), tempfile.TemporaryDirectory() as store:
+    with original_and_restored() as (_, rehearsal, place), tempfile.TemporaryDirectory() as new:
         back_up(rehearsal, place)
-        code, said = finish(start("restore", "--from", place, "--store", store, "--no-start"))
-        assert code == 1 and "--snapshot 1" in said and "--snapshot 2" in said and not os.listdir(store), f"the restore says: {said}"
+        code, said = finish(start("restore", "--from", place, "--dir", new, *SMALL))
+        assert code == 1 and "--snapshot 1" in said and "--snapshot 2" in said and not os.listdir(new), f"the restore says: {said}"
         check_restores_as(place, ["first"], "--snapshot", 1)
         check_restores_as(place, ["restored"], "--snapshot", 2)
 

@@ -1,12 +1,14 @@
 """Undoing a mistake after the table has been rewritten, or the cluster upgraded."""
 
+import tarfile
 from pathlib import Path
 
 import psycopg
 
-from harness import case, outcome
+from harness import Cluster, case, outcome
 from lesser import upgraded
 from operator_cases import run
+from rival_backups import back_up, numbers
 from unsaved_rows import UNTRUNCATE, check_undo
 
 REWRITE = "ALTER TABLE t ADD u UUID DEFAULT gen_random_uuid()"
@@ -37,3 +39,28 @@ def a_table_that_the_release_undropped_is_not_its_former_owners_to_undrop():
         ann = psycopg.connect(db.info.dsn, user="ann", autocommit=True)
         got = [outcome(ann, f"UNDROP TABLE {name}") for name in "tu"]
         assert got == ["42501", "UNDROP TABLE"], f"undropping t and u gave {got}"
+
+
+def back_up_after_the_upgrade(name):
+    """`1cfe6aed` backed up `original` to `place`, and then elsewhere. `copy` is from before both."""
+    cluster = Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB")
+    cluster.options[:2] = "--port", 18000
+    with tarfile.open(Path(__file__).with_name("old-copied.tar.gz")) as archive:
+        archive.extractall(cluster.dir)
+    place, cluster.dir = f"{cluster.dir}/place", f"{cluster.dir}/{name}"
+    with cluster:
+        run(cluster.connect(), *[insert(9)] * 200)
+        cluster.silt("backup", "--to", f"{place}-new")
+        return back_up(cluster, place, "--keep", 1)[0], numbers(place)
+
+
+@case
+def an_upgraded_copy_spares_the_backups_of_the_release():
+    got = back_up_after_the_upgrade("copy")
+    assert got == (1, [1]), f"the backup's exit code and the snapshots are {got}"
+
+
+@case
+def an_upgraded_original_goes_on_with_the_backups_of_the_release():
+    got = back_up_after_the_upgrade("original")
+    assert got == (0, [2]), f"the backup's exit code and the snapshots are {got}"

@@ -62,6 +62,9 @@ pub struct KeptHistory {
     /// snapshot is not among them has been continued by another copy of the cluster.
     #[serde(deserialize_with = "crate::envelope::bounded_map_since::<17, _, _, _>")]
     pub offered: OrdMap<Lsn, (String, ObjectName)>,
+    /// What `backed_up_to` was at the first offer.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub backed_up_unoffered: Option<UnixMillis>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -270,6 +273,7 @@ impl KeptHistory {
     }
 
     pub fn offer(&mut self, name: &str, checkpoint: &Checkpoint) {
+        self.backed_up_unoffered.get_or_insert(self.backed_up_to);
         self.offered.insert(checkpoint.lsn, (name.to_owned(), checkpoint.manifest.clone()));
         let mut namesakes = self.offered.iter().rev().filter(|(_, (other, _))| other == name).map(|(lsn, _)| *lsn);
         if let Some(oldest) = namesakes.nth(MAX_OFFERS_OF_A_NAME).or(self.offered.keys().rev().nth(MAX_OFFERS).copied())

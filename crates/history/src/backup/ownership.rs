@@ -185,7 +185,8 @@ impl Tip {
         }
         // Before data version 17, a cluster recorded only the time of its last backup.
         if self.author.epoch == catalog.epoch {
-            return Ok(self.checkpoint.lsn <= *lsn && self.at <= catalog.history.backed_up_to);
+            let last = catalog.history.backed_up_unoffered.unwrap_or(catalog.history.backed_up_to);
+            return Ok(self.checkpoint.lsn <= *lsn && self.at <= last);
         }
         let Some(place) = catalog.ancestors.iter().position(|&it| it == self.author.epoch) else { return Ok(false) };
         // A store that was filled from a backup has a later origin under each earlier number.

@@ -70,10 +70,6 @@ impl StateMachine {
         for commit in commits {
             let plan = self.plan(commit, first_batch, &mut search).and_then(|plan| {
                 self.ddl = self.ddl.with(&plan.cost, &self.catalog, &plan.catalog, spent_bytes)?;
-                for edit in rewrites.corrections(&plan.catalog) {
-                    Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
-                    plan.decisions.push(Decision::Edit(edit));
-                }
                 Ok(plan)
             });
             let outcome = match plan {
@@ -279,6 +275,10 @@ impl StateMachine {
                     plan.decisions.push(Decision::CommitStaged { id: *id, table, void: void.clone() });
                 }
             }
+        }
+        for edit in rewrites.corrections(&plan.catalog) {
+            Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
+            plan.decisions.push(Decision::Edit(edit));
         }
         Ok(plan)
     }
