@@ -536,6 +536,7 @@ def a_small_file_that_was_cached_while_it_was_damaged_is_read_once_it_is_put_bac
         connection.execute("CREATE TABLE t (k INT PRIMARY KEY, noise TEXT) WITH (tablets = 1)")
         connection.execute("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 1000) n")
         connection.execute("CHECKPOINT")
+        connection.execute("CREATE SNAPSHOT s")  # Or the log would make the file again.
         cluster.kill(*cluster.nodes("query"))
         [path] = glob.glob(f"{cluster.dir}/store/**/*.parquet", recursive=True)
 

@@ -47,8 +47,6 @@ async fn table_with_every_kind_of_object(cluster: &Cluster) -> Table {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Lost {
     Index,
-    /// The replicas meet it while they replay the log, and not in the checkpoint. It is cut short, since an absent one is made again.
-    IndexSinceTheCheckpoint,
     Bitmap,
     Pack,
 }
@@ -62,7 +60,7 @@ fn settings() -> ClusterSettings {
 
 #[test]
 fn a_tablet_whose_object_is_lost_fails_alone() {
-    for lost in [Lost::Index, Lost::IndexSinceTheCheckpoint, Lost::Bitmap, Lost::Pack] {
+    for lost in [Lost::Index, Lost::Bitmap, Lost::Pack] {
         for is_put_back in [true, false] {
             println!("{lost:?}, put back: {is_put_back}");
             simulate(lose(lost, is_put_back));
@@ -75,28 +73,16 @@ async fn lose(lost: Lost, is_put_back: bool) {
     let mut table = table_with_every_kind_of_object(&cluster).await;
     let (file, store) = (only_file(&cluster).await, cluster.client.store.clone());
     table.write(&cluster, &upserts(2000..2010)).await;
+    let objects = Manifest::read(&store, &next_checkpoint(&cluster).await).await.unwrap().objects();
     let object: ObjectName = match lost {
-        Lost::IndexSinceTheCheckpoint => {
-            assert_eq!(cluster.snapshot().await.catalog.checkpoint, None);
-            file.index.object
-        }
-        Lost::Index | Lost::Bitmap | Lost::Pack => {
-            let objects = Manifest::read(&store, &next_checkpoint(&cluster).await).await.unwrap().objects();
-            let pack = objects.into_iter().find(|name| name.as_str().ends_with("pack")).unwrap();
-            match lost {
-                Lost::Index => file.index.object,
-                Lost::Bitmap => file.bitmap.unwrap().extent.object,
-                _ => pack,
-            }
-        }
+        Lost::Index => file.index.object,
+        Lost::Bitmap => file.bitmap.unwrap().extent.object,
+        Lost::Pack => objects.into_iter().find(|name| name.as_str().ends_with("pack")).unwrap(),
     };
     let mut other = Table::create(&cluster, "other", false).await;
     other.write(&cluster, &upserts(0..10)).await;
     let bytes = store.get(&object).await.unwrap();
     store.delete(std::slice::from_ref(&object)).await.unwrap();
-    if lost == Lost::IndexSinceTheCheckpoint {
-        store.put(&object, bytes.slice(..1)).await.unwrap();
-    }
     restart_on_new_disks(&mut cluster).await;
 
     sleep(Duration::from_secs(100)).await;
@@ -121,6 +107,15 @@ async fn lose(lost: Lost, is_put_back: bool) {
 
 #[test]
 fn all_that_jobs_have_written_since_the_checkpoint_is_made_again() {
+    make_again(false);
+}
+
+#[test]
+fn objects_since_the_checkpoint_that_are_cut_short_are_made_again() {
+    make_again(true);
+}
+
+fn make_again(is_cut_short: bool) {
     simulate(async {
         let mut cluster = Cluster::start(0, settings()).await;
         let table = table_with_every_kind_of_object(&cluster).await;
@@ -130,6 +125,9 @@ fn all_that_jobs_have_written_since_the_checkpoint_is_made_again() {
         let read_all = async || futures::future::try_join_all(lost.iter().map(|name| store.get(name))).await.unwrap();
         let before = read_all().await;
         store.delete(&lost).await.unwrap();
+        for (name, bytes) in lost.iter().zip(&before).filter(|_| is_cut_short) {
+            store.put(name, bytes.slice(..1)).await.unwrap();
+        }
         restart_on_new_disks(&mut cluster).await;
         sleep(Duration::from_secs(100)).await;
         assert_eq!(read_all().await, before);

@@ -139,6 +139,7 @@ impl Default for KeptHistory {
             vacuumed_at: Lsn::ZERO,
             backed_up_to: UnixMillis::ZERO,
             offered: OrdMap::new(),
+            backed_up_unoffered: None,
         }
     }
 }

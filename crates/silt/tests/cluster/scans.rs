@@ -208,6 +208,8 @@ async fn a_damaged_file_fails_the_query_and_is_not_remembered() {
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT) WITH (tablets = 1)").await;
     fill(&client, "t", 0..1000).await;
     rows(&client, "CHECKPOINT").await;
+    // Until a checkpoint has passed it, the log would make the file again.
+    rows(&client, "CREATE SNAPSHOT s").await;
     let (mut folders, mut files) = (vec![cluster.dir.clone()], Vec::new());
     while let Some(folder) = folders.pop() {
         let paths = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
