@@ -1,13 +1,13 @@
-"""A store that damages an object while the log can still make it again."""
+"""A store that damages an object while the log can still make it again, or has rows that need it."""
 
 import tarfile
 import threading
 from pathlib import Path
 
 import disks
-from harness import Cluster, case, outcome
+from harness import Cluster, case, outcome, until
 from operator_cases import SMALL, run
-from unsaved_rows import KEYS, RARE_CHECKPOINTS, TABLE, lose_what_jobs_wrote, message_of, restart_delta_nodes
+from unsaved_rows import KEYS, RARE_CHECKPOINTS, TABLE, lose_what_jobs_wrote, message_of, objects, restart_delta_nodes
 
 MANY_FILES = "fold.small_tablet_bytes=0,fold.min_file_bytes=1MiB"
 
@@ -75,3 +75,31 @@ def a_file_that_the_release_wrote_is_made_again():
         taken = outcome(cluster.connect(options="-c statement_timeout=90s"), "CREATE SNAPSHOT later")
         got = taken, disks.answer(cluster, KEYS)
         assert got == ("CREATE SNAPSHOT", [(1,), (2,)]), f"a snapshot and the table give {got}"
+
+
+def snapshot_beside_a_damaged_table(is_written):
+    """Gives the outcome of the snapshot, after checking that the table has every row once its index is back."""
+    with Cluster(*SMALL, "--set", RARE_CHECKPOINTS) as cluster:
+        db = cluster.connect()
+        run(db, TABLE, "INSERT INTO t VALUES (1), (9)", "CHECKPOINT", "ALTER SYSTEM SET folding = off")
+        run(db, "INSERT INTO t VALUES (2)", "DELETE FROM t WHERE k = 9", "CREATE SNAPSHOT s", *["INSERT INTO t VALUES (3)"] * is_written)
+        [index] = objects(cluster, "*.index")
+        restart_delta_nodes(cluster, lambda: flip_a_bit(index))
+        until(lambda: disks.answer(cluster, KEYS) == "XX001", what="the damage to show")
+        taken = outcome(cluster.connect(options=f"-c statement_timeout={15 if is_written else 90}s"), "CREATE SNAPSHOT later")
+        restart_delta_nodes(cluster, lambda: flip_a_bit(index))
+        got = disks.answer(cluster, KEYS)
+        assert got == [(1,), (2,)] + [(3,)] * is_written, f"the table gives {got}"
+        return taken
+
+
+@case
+def a_damaged_table_that_is_not_written_holds_no_checkpoint_back():
+    taken = snapshot_beside_a_damaged_table(is_written=False)
+    assert taken == "CREATE SNAPSHOT", f"a snapshot gave {taken}"
+
+
+@case
+def the_log_is_kept_for_the_last_writes_of_a_damaged_table():
+    taken = snapshot_beside_a_damaged_table(is_written=True)
+    assert taken == "57014", f"a snapshot gave {taken}"

@@ -12,6 +12,7 @@
 //! A pinned snapshot that a checkpoint is about to pass gets a manifest of its own, made of mostly the same spans. So do the
 //! tables that have been dropped or truncated since the last checkpoint. [`SavedTablet`] reads a manifest without a delta node.
 
+mod carried;
 #[cfg(test)]
 mod fuzz;
 pub(crate) mod pack;
@@ -31,6 +32,7 @@ use silt_host::Cores;
 use silt_log::CheckpointState;
 use silt_store::Store;
 
+pub use self::carried::CarriedTablets;
 use self::pack::Pack;
 pub use self::saved::{SavedChunk, SavedSpan, SavedTablet};
 use self::spans::PackSpan;
@@ -42,8 +44,18 @@ pub(crate) const FORMAT: Format = Format { name: "a checkpoint's manifest", magi
 /// Has the replicas write packs for an open checkpoint, and writes the manifest. The caller then proposes
 /// `FinishCheckpoint`.
 pub async fn write(delta: &DeltaClient, store: &Store, state: CheckpointState) -> Result<Checkpoint> {
+    write_carrying(delta, store, state, &CarriedTablets::default()).await
+}
+
+/// The same, although some tablets may be damaged.
+pub async fn write_carrying(
+    delta: &DeltaClient,
+    store: &Store,
+    state: CheckpointState,
+    carried: &CarriedTablets,
+) -> Result<Checkpoint> {
     let (catalog, pack) = (state.catalog.clone(), pack_for(&state));
-    save(delta, store, &catalog, state, pack).await
+    save(delta, store, &catalog, state, pack, carried).await
 }
 
 fn pack_for(CheckpointState { lsn, catalog, .. }: &CheckpointState) -> Pack {
@@ -109,6 +121,7 @@ pub async fn write_pin(
     (at, catalog): (Lsn, Arc<Catalog>),
     open_checkpoint: Lsn,
     others: Vec<Checkpoint>,
+    carried: &CarriedTablets,
 ) -> Result<Checkpoint> {
     save(
         delta,
@@ -116,6 +129,7 @@ pub async fn write_pin(
         latest,
         CheckpointState { lsn: at, catalog, sources: Vec::new(), at: None, steady_time: None, emptied: Vec::new() },
         Pack { open_checkpoint, others, repack_before: Lsn::ZERO, has_departed: false },
+        carried,
     )
     .await
 }
@@ -127,6 +141,7 @@ async fn save(
     latest: &Catalog,
     state: CheckpointState,
     pack: Pack,
+    carried: &CarriedTablets,
 ) -> Result<Checkpoint> {
     let catalog = state.catalog.clone();
     let checkpoint_lsn = state.lsn;
@@ -140,7 +155,14 @@ async fn save(
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     catalog.tablets.keys().for_each(|id| requests.entry(request_of(id)).or_default().push(*id));
     let ask = |tablets: &Vec<TabletId>| {
-        delta.ask_all(latest, checkpoint_lsn, tablets.iter().map(|&id| (id, pack.clone())).collect())
+        let questions = tablets.iter().map(|&id| (id, pack.clone())).collect();
+        let tablets = tablets.clone();
+        async move {
+            let answers = tablets.into_iter().zip(delta.ask_each(latest, checkpoint_lsn, questions).await);
+            answers
+                .map(|(id, answer)| answer.or_else(|error| carried.instead_of(id, error)))
+                .collect::<Result<Vec<_>>>()
+        }
     };
     let stored = futures::future::try_join_all(Vec::from_iter(requests.values().map(ask))).await?;
     let tablets = requests.into_values().flatten().zip(stored.into_iter().flatten()).collect();

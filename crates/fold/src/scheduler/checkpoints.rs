@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use silt_core::catalog::{Catalog, Checkpoint, Tablet};
 use silt_core::{Error, ErrorKind, Lsn, Result};
-use silt_delta::checkpoint::{Manifest, write_pin};
+use silt_delta::checkpoint::{CarriedTablets, Manifest, write_carrying, write_pin};
 use silt_fence::Confirmed;
 use silt_log::{Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -33,17 +33,22 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 struct UnsavedRows {
     departed: DepartedSaver,
     lost: LostObjects,
+    has_met_damage: bool,
 }
 
 pub(super) async fn run(context: &Context, housekeeping: &Housekeeping, loads: &SeenLoads) {
     let (mut last_checkpoint, mut failures, mut timeouts) = (Instant::now(), 0, 0);
-    let afresh = || UnsavedRows { departed: DepartedSaver::default(), lost: LostObjects::new(loads) };
-    let mut unsaved = afresh();
+    let afresh = |has_met_damage| UnsavedRows {
+        departed: DepartedSaver::default(),
+        lost: LostObjects::new(loads),
+        has_met_damage,
+    };
+    let mut unsaved = afresh(false);
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
         match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts, &mut unsaved).await {
-            Ok(true) => (last_checkpoint, failures, timeouts, unsaved) = (started, 0, 0, afresh()),
+            Ok(true) => (last_checkpoint, failures, timeouts, unsaved) = (started, 0, 0, afresh(false)),
             Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
                 note_failure("checkpoint", &error);
@@ -60,7 +65,7 @@ async fn checkpoint_if_due(
     housekeeping: &Housekeeping,
     last_checkpoint: Instant,
     timeouts: &mut u32,
-    UnsavedRows { departed, lost }: &mut UnsavedRows,
+    UnsavedRows { departed, lost, has_met_damage }: &mut UnsavedRows,
 ) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
@@ -79,7 +84,14 @@ async fn checkpoint_if_due(
     let started = Instant::now();
     let checkpoint_lsn = housekeeping.propose(context, Maintenance::BeginCheckpoint).await?;
     let state = log.checkpoint_state(checkpoint_lsn).await?;
-    let write = silt_delta::checkpoint::write(delta, store, state.clone());
+    let mut carried = CarriedTablets::default();
+    if let Some(last) = &state.catalog.checkpoint
+        && std::mem::take(has_met_damage)
+    {
+        carried = CarriedTablets::read(store, &state.catalog, &log.untouched_tablets(last.lsn, checkpoint_lsn).await?)
+            .await?;
+    }
+    let write = write_carrying(delta, store, state.clone(), &carried);
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
     let allowed = escalating_timeout(allowed, *timeouts);
     let mut too_slow = |_| {
@@ -97,6 +109,7 @@ async fn checkpoint_if_due(
     let checkpoint = match written {
         // Replicas that have restarted cannot get past the swap of a lost file.
         Err(damage) if damage.kind == ErrorKind::Corrupt => {
+            *has_met_damage = true;
             return Err(mend(context, &state.catalog, lost, damage).await);
         }
         written => written?,
@@ -124,7 +137,7 @@ async fn checkpoint_if_due(
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {
-        let saving = save_pin(context, at, &checkpoint, last_saved);
+        let saving = save_pin(context, at, &checkpoint, last_saved, &carried);
         last_saved = Some(timeout(allowed, saving).await.map_err(&mut too_slow)??);
     }
     // A rebuild may have begun meanwhile, from the last checkpoint.
@@ -179,11 +192,12 @@ pub async fn save_pin(
     at: Lsn,
     open: &Confirmed<Checkpoint>,
     last_saved: Option<Checkpoint>,
+    carried: &CarriedTablets,
 ) -> Result<Checkpoint> {
     let Context { log, delta, store, .. } = context;
     let latest = log.latest().catalog;
     let others = last_saved.or(latest.checkpoint.clone()).into_iter().chain([Checkpoint::clone(open)]).collect();
-    let saved = write_pin(delta, store, &latest, (at, log.catalog_at(at).await?), open.lsn, others).await?;
+    let saved = write_pin(delta, store, &latest, (at, log.catalog_at(at).await?), open.lsn, others, carried).await?;
     context.fence().save_pin(saved.clone(), open).await?;
     metrics::counter!("silt_pins_saved_total").increment(1);
     Ok(saved)
