@@ -2,7 +2,7 @@
 
 **Found by** a model, from reading the fix of [C-14](c-14-a-lost-file-is-not-made-again.md).
 
-**How it showed.** A cluster folded, stopped, lost that file and was upgraded. No checkpoint finished.
+**How it showed.** A cluster folded, stopped and was upgraded, and that file was damaged. No checkpoint finished.
 
 **Cause.** The envelopes in a file and its index have the data version, so the job gave other checksums.
 

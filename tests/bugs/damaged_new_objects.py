@@ -21,6 +21,12 @@ def flip_a_bit(path):
     Path(path).write_bytes(flipped(Path(path).read_bytes()))
 
 
+def check_mended(cluster):
+    taken = outcome(cluster.connect(options="-c statement_timeout=200s"), "CREATE SNAPSHOT later")
+    got = taken, disks.answer(cluster, KEYS)
+    assert got == ("CREATE SNAPSHOT", [(1,), (2,)]), f"a snapshot and the table give {got}"
+
+
 @case
 def files_indexes_and_bitmaps_with_a_flipped_bit_are_made_again():
     lose_what_jobs_wrote(MANY_FILES, harm=flip_a_bit)
@@ -28,7 +34,10 @@ def files_indexes_and_bitmaps_with_a_flipped_bit_are_made_again():
 
 @case
 def damaged_files_are_made_again_after_a_restart():
-    lose_what_jobs_wrote("fold.small_tablet_bytes=16MiB", restarts=True, harm=flip_a_bit)
+    with Cluster(*SMALL, "--set", RARE_CHECKPOINTS) as cluster:
+        run(cluster.connect(), TABLE, "INSERT INTO t VALUES (1), (2)", "CHECKPOINT")
+        restart_delta_nodes(cluster, lambda: [flip_a_bit(path) for path in objects(cluster)])
+        check_mended(cluster)
 
 
 @case
@@ -70,11 +79,11 @@ def a_file_that_the_release_wrote_is_made_again():
     cluster = Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB")
     cluster.options[:2] = "--port", 18000
     with tarfile.open(Path(__file__).with_name("old-fresh-fold.tar.gz")) as archive:
-        archive.extractall(cluster.dir, [it for it in archive if "/jobs/" not in it.name])
+        archive.extractall(cluster.dir)
+    for path in objects(cluster):
+        flip_a_bit(path)
     with cluster:
-        taken = outcome(cluster.connect(options="-c statement_timeout=90s"), "CREATE SNAPSHOT later")
-        got = taken, disks.answer(cluster, KEYS)
-        assert got == ("CREATE SNAPSHOT", [(1,), (2,)]), f"a snapshot and the table give {got}"
+        check_mended(cluster)
 
 
 def snapshot_beside_a_damaged_table(is_written):

@@ -8,25 +8,15 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_core::catalog::Checkpoint;
 use silt_core::{Error, ErrorKind, ObjectName, Result, UnixMillis};
 use silt_delta::checkpoint::Manifest;
 use silt_fold::soundness::{Expected, expected_by};
 use silt_store::{PutOutcome, Store};
 
 use super::{
-    BACKUP_ENTRY, Backup, BackupEntry, Fingerprint, Home, entry_name, is_of_a_cluster, number_of_copy, refusal,
+    BACKUP_ENTRY, Backup, BackupEntry, BackupSource, Fingerprint, entry_name, is_of_a_cluster, number_of_copy, refusal,
 };
 use crate::ObjectTransfer;
-
-/// A checkpoint to back up, which its cluster must keep meanwhile.
-pub struct BackupSource<'a> {
-    pub store: &'a Store,
-    pub home: Home,
-    pub checkpoint: &'a Checkpoint,
-    /// Whether an operator says that the other copies of the cluster are gone, so that their snapshots are now this one's.
-    pub takes_over: bool,
-}
 
 /// A snapshot whose objects are all in the backup.
 pub struct NewSnapshot {

@@ -28,7 +28,7 @@ use silt_delta::checkpoint::Manifest;
 use silt_host::Cores;
 use silt_store::Store;
 
-pub use self::adding::{BackupSource, NewSnapshot};
+pub use self::adding::NewSnapshot;
 pub use self::ownership::Home;
 use self::ownership::Ownership;
 use self::pruning::Frontier;
@@ -45,6 +45,15 @@ pub(crate) const COPIES: &str = "again";
 
 pub struct Backup {
     store: Store,
+}
+
+/// A checkpoint to back up, which its cluster must keep meanwhile.
+pub struct BackupSource<'a> {
+    pub store: &'a Store,
+    pub home: Home,
+    pub checkpoint: &'a Checkpoint,
+    /// Whether an operator says that the other copies of the cluster are gone, so that their snapshots are now this one's.
+    pub takes_over: bool,
 }
 
 /// One snapshot in a backup.

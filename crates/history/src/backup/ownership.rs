@@ -68,7 +68,7 @@ impl Author {
 
 /// The last snapshot that some cluster has added.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Tip {
+struct LastSnapshot {
     author: Author,
     number: u64,
     checkpoint: Checkpoint,
@@ -80,7 +80,7 @@ struct Tip {
 pub(super) struct Ownership {
     home: Home,
     /// The clusters that its author has followed in this place without taking over, oldest first.
-    predecessors: Vec<Tip>,
+    predecessors: Vec<LastSnapshot>,
     /// Whoever last took over, and the number of the latest snapshot before that.
     taken_over: Option<(Author, u64)>,
 }
@@ -137,7 +137,7 @@ impl Backup {
         let me = Author { epoch: catalog.epoch, home: source.home };
         let mut ownership =
             Ownership { home: me.home, ..latest.map(|(_, it)| it.ownership.clone()).unwrap_or_default() };
-        let tip = latest.map(|(number, it)| Tip {
+        let tip = latest.map(|(number, it)| LastSnapshot {
             author: it.author(),
             number,
             checkpoint: it.checkpoint.clone(),
@@ -171,7 +171,7 @@ impl Backup {
     }
 }
 
-impl Tip {
+impl LastSnapshot {
     /// Whether the cluster that has this store, and is in this state, is known to have been in the state of the snapshot.
     async fn is_continued_by(
         &self,

@@ -16,7 +16,7 @@ use silt_core::{ClusterTaskId, ColumnDefault, Error, Lsn, Result, SchemaVersion,
 
 use super::StateMachine;
 use super::checks::require;
-use super::departures::Rewrites;
+use super::departures::RewrittenTables;
 use super::recent::Search;
 use crate::bounds::CommitCost;
 use crate::proposal::{BatchHeader, Commit, Decision, StagingPiece};
@@ -174,7 +174,7 @@ impl StateMachine {
         }
 
         let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new(), cost: CommitCost::default() };
-        let mut rewrites = Rewrites::default();
+        let mut rewrites = RewrittenTables::default();
         let mut aliases: Vec<(TableId, TableId)> = Vec::new();
         let mut actor = RoleId::ADMIN;
         let task =

@@ -115,9 +115,9 @@ impl StateMachine {
 /// The tables that a commit has emptied only to rewrite them, each with the truncation that it had before. The rewrite's own stays
 /// filed until the commit's end, since a `DROP` or `TRUNCATE` that follows needs those rows.
 #[derive(Default)]
-pub(super) struct Rewrites(BTreeMap<TableId, Option<Arc<DepartedTable>>>);
+pub(super) struct RewrittenTables(BTreeMap<TableId, Option<Arc<DepartedTable>>>);
 
-impl Rewrites {
+impl RewrittenTables {
     /// `draft` is the catalog just before the edit.
     pub fn note(&mut self, draft: &Catalog, ddl: &Ddl, edit: &Edit) {
         let &Edit::TruncateTable { table } = edit else { return };
