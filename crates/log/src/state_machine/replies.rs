@@ -85,3 +85,31 @@ impl Replies {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use silt_core::catalog::{Heat, HeatMap, SortKeyRange};
+    use silt_core::{TableId, Value};
+
+    use super::*;
+    use crate::Accepted;
+
+    /// Replies last for five to ten minutes, and are in the snapshots of log nodes.
+    #[test]
+    fn the_reply_to_published_heat_holds_a_key_until_bounds_are_forgotten() {
+        const KEY: &[u8] = b"erased@example.com";
+        let (mut heat, key) = (HeatMap::default(), Value::Bytes(KEY.into()));
+        heat.record(TableId(1), &SortKeyRange::Fixed { low: key.clone(), high: key }, &Heat::of_scan([]));
+        let edits = vec![Edit::Pool {
+            name: "default".parse().unwrap(),
+            edit: PoolEdit::AddHeat(heat),
+            now: silt_core::UnixMillis::ZERO,
+        }];
+        let mut replies = Replies::new(8);
+        replies.remember(1, Lsn(1), &Reply::Maintain(Ok(Accepted { lsn: Lsn(1), edits })));
+        let has_key = |replies: &Replies| postcard::to_stdvec(replies).unwrap().windows(KEY.len()).any(|it| it == KEY);
+        assert!(has_key(&replies));
+        replies.forget_bounds();
+        assert!(!has_key(&replies));
+    }
+}
