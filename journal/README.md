@@ -414,6 +414,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [H-20: A new file that is damaged, and not absent, is not made again](bugs/h-20-a-damaged-new-file.md)
 - [H-21: A rehearsal that backs up first is what a restore gives](bugs/h-21-a-rehearsal-is-the-latest-snapshot.md)
 - [H-30: A lost file that `1cfe6aed` wrote cannot be made again](bugs/h-30-a-file-from-before-an-upgrade.md)
+- [A-350: A lost file that a later fold has replaced is never made again](bugs/a-350-a-replaced-file-is-lost.md)
+- [A-351: Some 500 clones expire the last hour's snapshots](bugs/a-351-clones-expire-snapshots.md)
+- [A-352: Dropping a damaged table frees no checkpoint while an old transaction is open](bugs/a-352-a-pin-needs-a-dropped-table.md)
+- [A-353: A query of a damaged snapshot gets `40001` for ever](bugs/a-353-a-damaged-snapshot-is-too-old.md)
+- [A-354: A clone whose snapshot ends meanwhile reports damage](bugs/a-354-a-clone-reports-false-damage.md)
 - [A-390: An `ALTER TABLE` that rewrites a table counts as its last `TRUNCATE`](bugs/a-390-a-rewrite-passes-for-a-truncation.md)
 - [A-391: Any copy of a cluster passes for the author of the backups of `1cfe6aed`](bugs/a-391-an-upgraded-copy.md)
 - [A-392: A table that `1cfe6aed` undropped can be undropped again by its former owner](bugs/a-392-undropped-before-the-upgrade.md)

@@ -66,6 +66,9 @@ pub fn copy_table<'a>(
             Ok(confirmed) => Ok((open, confirmed)),
             // The fence takes every missing object for a new one, which another try would write again.
             Err(error) => Err(match store.first_missing(&old_objects).await {
+                Ok(Some(_)) if !log.snapshot().await?.catalog.history.keeps(&checkpoint.manifest) => {
+                    Error::retry("the snapshot expired or was dropped meanwhile; nothing was written")
+                }
                 Ok(Some(lost)) => Error::corrupt(format!("the object store does not have {lost}")),
                 _ => error,
             }),

@@ -161,6 +161,8 @@ pub enum HistoryCommand {
     Offer {
         name: String,
     },
+    /// Forgets those checkpoints that are closest to others, if there are too many.
+    Thin,
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).

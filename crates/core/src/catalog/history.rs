@@ -25,7 +25,9 @@ use crate::{Lsn, ObjectName, TableId, TabletId, UnixMillis};
 
 /// Every checkpoint is kept for this fraction of the retention, and one in each such period for all of it.
 const PERIODS: u64 = 24;
-/// Checkpoints come far more often than every 30 s only under a bulk write. The oldest of the brief ones then go early.
+/// Bulk writes and clones bring checkpoints far more often than every 30 s. Past this many brief ones, the densest are thinned out.
+const ROOMY_BRIEF_CHECKPOINTS: usize = 480;
+/// Past this many the oldest go. Only entries from before data version 17 get so far.
 const MAX_BRIEF_CHECKPOINTS: usize = 512;
 const MAX_DEPARTED_TABLES: usize = 10_000;
 /// The backups to one place share a name. Only the last that committed matters, but those after it may have failed at their last step.
@@ -125,6 +127,7 @@ pub enum HistoryEdit {
         name: String,
         checkpoint: Checkpoint,
     },
+    Thin,
 }
 
 impl Default for KeptHistory {
@@ -246,6 +249,7 @@ impl KeptHistory {
                 return;
             }
             HistoryEdit::Offer { name, checkpoint } => self.offer(name, checkpoint),
+            HistoryEdit::Thin => self.thin(),
             HistoryEdit::NoteVacuum(_) => self.vacuumed_at = lsn,
             HistoryEdit::NoteBackup(taken) => self.backed_up_to = self.backed_up_to.max(*taken),
         }
@@ -270,6 +274,26 @@ impl KeptHistory {
         }
         if taken.steady > self.reviewed.steady {
             self.reviewed = taken;
+        }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.brief_checkpoints().len() > ROOMY_BRIEF_CHECKPOINTS
+    }
+
+    /// With their steady times.
+    fn brief_checkpoints(&self) -> Vec<(Lsn, u64)> {
+        let named = self.named_lsns();
+        let brief = self.checkpoints.iter().filter(|(lsn, kept)| !kept.is_lasting && !named.contains(lsn));
+        brief.map(|(lsn, kept)| (*lsn, kept.taken.steady.0)).collect()
+    }
+
+    /// Each one that goes is the one that leaves the shortest gap.
+    fn thin(&mut self) {
+        while self.is_crowded()
+            && let Some(three) = self.brief_checkpoints().windows(3).min_by_key(|it| it[2].1.saturating_sub(it[0].1))
+        {
+            self.checkpoints.remove(&three[1].0);
         }
     }
 
@@ -370,6 +394,17 @@ mod tests {
         assert_eq!(recent.len(), 121);
         assert!(older[0] <= 49 * HOUR && older.windows(2).all(|pair| pair[1] - pair[0] <= HOUR), "{older:?}");
         assert!(encoded_bytes(&history) < 16 << 10);
+    }
+
+    #[test]
+    fn a_burst_of_checkpoints_leaves_one_for_every_30_seconds_of_the_last_hour() {
+        let mut history = of_a_day();
+        for now in (30..HOUR / 2).step_by(30).chain(HOUR / 2..HOUR) {
+            history.apply(Lsn(now), &HistoryEdit::Thin);
+            keep(&mut history, now);
+        }
+        let kept = kept(&history);
+        assert!(kept[0] == 30 && kept.windows(2).all(|pair| pair[1] - pair[0] <= 30), "{kept:?}");
     }
 
     #[test]

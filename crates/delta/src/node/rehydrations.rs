@@ -20,7 +20,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use silt_core::catalog::{self, Catalog, Checkpoint, Pin};
-use silt_core::{Error, Lsn, Result, TabletId};
+use silt_core::{Error, ErrorKind, Lsn, Result, TabletId};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -144,8 +144,18 @@ impl RehydrationState {
 
 impl Rehydration {
     async fn fill(self: Arc<Self>, node: &Arc<DeltaState>, log: &impl LogFeed) {
-        // If its pin has ended meanwhile, the objects are rightly gone.
-        self.outcome.set(self.rehydrate(node, log).await.map_err(Error::retry)).ok();
+        let outcome = match self.rehydrate(node, log).await {
+            Err(damage) if damage.kind == ErrorKind::Corrupt && self.is_origin_kept(log).await => Err(damage),
+            outcome => outcome.map_err(Error::retry),
+        };
+        self.outcome.set(outcome).ok();
+    }
+
+    /// Otherwise its objects are rightly gone.
+    async fn is_origin_kept(&self, log: &impl LogFeed) -> bool {
+        let is_current = log.end().await.is_ok();
+        let catalog = log.catalog();
+        is_current && catalog.checkpoints().chain(catalog.history.manifests()).any(|it| Some(it) == self.from.as_ref())
     }
 
     async fn rehydrate(&self, node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Rehydrated> {
@@ -163,7 +173,7 @@ impl Rehydration {
         node.workers.prioritize(mailboxes.values(), at);
         let (mut size_bytes, mut unspillable_bytes) = (0, 0);
         for mailbox in mailboxes.values() {
-            mailbox.reach(at).await?;
+            mailbox.reach(at).await.map_err(|error| mailbox.damage_in_store().unwrap_or(error))?;
             let (_dropped, usage) = mailbox.update(|tablet| {
                 let dropped = tablet.release(at);
                 tablet.forget_keys();

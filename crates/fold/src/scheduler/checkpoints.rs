@@ -12,11 +12,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, stream};
 use silt_core::catalog::{Catalog, Checkpoint, Tablet};
-use silt_core::{Error, ErrorKind, Lsn, Result};
+use silt_core::{Error, ErrorKind, Lsn, Result, TableId};
 use silt_delta::checkpoint::{CarriedTablets, Manifest, write_carrying, write_pin};
 use silt_fence::Confirmed;
-use silt_log::{Maintenance, Reports};
+use silt_log::{HistoryCommand, Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::departed::DepartedSaver;
@@ -27,6 +28,7 @@ use crate::Context;
 
 /// Once the log has used this fraction of its budget, a checkpoint is taken at once.
 const URGENT_LOG_RATIO: f64 = 0.25;
+const TABLES_AT_ONCE: usize = 32;
 const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
 /// What the attempts since the last checkpoint have learned about the rows that only the log has.
@@ -81,6 +83,9 @@ async fn checkpoint_if_due(
     if !(is_due || is_urgent || is_pin_costly || is_departed_costly || is_asked || catalog.open_checkpoint.is_some()) {
         return Ok(false);
     }
+    if catalog.history.is_crowded() {
+        housekeeping.propose(context, Maintenance::History(HistoryCommand::Thin)).await?;
+    }
     let started = Instant::now();
     let checkpoint_lsn = housekeeping.propose(context, Maintenance::BeginCheckpoint).await?;
     let state = log.checkpoint_state(checkpoint_lsn).await?;
@@ -110,6 +115,7 @@ async fn checkpoint_if_due(
         // Replicas that have restarted cannot get past the swap of a lost file.
         Err(damage) if damage.kind == ErrorKind::Corrupt => {
             *has_met_damage = true;
+            lost.unbuildable = unbuildable_tables(context).await?;
             return Err(mend(context, &state.catalog, lost, damage).await);
         }
         written => written?,
@@ -137,8 +143,16 @@ async fn checkpoint_if_due(
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {
-        let saving = save_pin(context, at, &checkpoint, last_saved, &carried);
-        last_saved = Some(timeout(allowed, saving).await.map_err(&mut too_slow)??);
+        let saving = save_pin(context, at, &checkpoint, last_saved.clone(), &carried);
+        match timeout(allowed, saving).await.map_err(&mut too_slow)? {
+            // It needs a damaged table that the checkpoint does not. Its transactions can be run again.
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                tracing::warn!(%error, "the snapshot at {at} cannot be saved, so the transactions that read it will fail");
+                let pins = log.latest().catalog.pins.clone().into_iter().filter(|(_, pin)| pin.at == at);
+                log.propose(Maintenance::Unpin(pins.map(|(made, _)| made).collect())).await?;
+            }
+            saved => last_saved = Some(saved?),
+        }
     }
     // A rebuild may have begun meanwhile, from the last checkpoint.
     wait_for_replicas(context, checkpoint_lsn).await?;
@@ -154,6 +168,19 @@ async fn mend(context: &Context, catalog: &Catalog, lost: &mut LostObjects, erro
         note_failure("checkpoint", &error);
     }
     error
+}
+
+async fn unbuildable_tables(context: &Context) -> Result<BTreeSet<TableId>> {
+    let snapshot = &context.log.snapshot().await?;
+    let looks = snapshot.catalog.tables.keys().map(|&table| {
+        let look = async move {
+            let described = context.delta.describe(&snapshot.catalog, table, snapshot.lsn, &[]).await;
+            described.is_err_and(|error| error.kind == ErrorKind::Corrupt).then_some(table)
+        };
+        look.boxed()
+    });
+    let found = stream::iter(Vec::from_iter(looks)).buffer_unordered(TABLES_AT_ONCE).collect::<Vec<_>>().await;
+    Ok(found.into_iter().flatten().collect())
 }
 
 /// Waits until every delta node that is worth waiting for has read the log up to the checkpoint LSN.

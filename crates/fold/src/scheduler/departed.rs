@@ -68,6 +68,8 @@ impl DepartedSaver {
         let Context { log, delta, store, settings, .. } = context;
         let tablets = open.catalog.history.unsaved_tablets().into_values().map(|(_, tablet)| tablet.clone()).collect();
         let is_unsaved = |catalog: &Catalog, it: &Tablet| catalog.history.unsaved_tablets().contains_key(&it.id);
+        let damaged = open.catalog.history.unsaved().filter(|(it, _)| self.damaged_since.contains_key(&it.stand_in));
+        lost.unbuildable = damaged.map(|(_, unsaved)| unsaved.table.id).collect();
         match lost.remake(context, &open.catalog, tablets, is_unsaved).await {
             // Dropping a table is how an operator gives up such a file. The rest is saved, in case the file is put back.
             Err(error) if error.kind == ErrorKind::Corrupt => tracing::warn!(%error, "a departed table lacks a file"),

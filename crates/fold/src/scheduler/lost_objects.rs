@@ -9,7 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, File, MemberState, Role, Tablet};
 use silt_core::object::Publisher;
-use silt_core::{Error, ErrorKind, ObjectName, Result};
+use silt_core::{Error, ErrorKind, Lsn, ObjectName, Result, TableId};
 use silt_delta::checkpoint::Manifest;
 use tokio::time::sleep;
 
@@ -24,12 +24,14 @@ pub(super) struct LostObjects {
     /// Those of bulk loads and clones. Keeping the log would not bring them back.
     pub never_logged: BTreeSet<ObjectName>,
     pub loads: SeenLoads,
+    /// The tables that cannot be rebuilt. That takes the output of every job since the last checkpoint, even what has been replaced.
+    pub unbuildable: BTreeSet<TableId>,
     failures: u32,
 }
 
 impl LostObjects {
     pub fn new(loads: &SeenLoads) -> Self {
-        Self { never_logged: BTreeSet::new(), loads: loads.clone(), failures: 0 }
+        Self { never_logged: BTreeSet::new(), loads: loads.clone(), unbuildable: BTreeSet::new(), failures: 0 }
     }
 
     /// Fails as corrupt if the store has damaged a new file of this catalog, unless the log never had its rows.
@@ -58,11 +60,19 @@ impl LostObjects {
     ) -> Result<()> {
         let new = self.new_objects(context, catalog, &tablets).await?;
         let mut lost = self.damaged_among(context, &tablets, &new).await?;
-        lost.extend(missing(&context.store, new).await?);
+        lost.extend(missing(&context.store, new.clone()).await?);
+        let last_lsn = catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |last| last.lsn);
         let mut outcome = Ok(());
         for tablet in tablets {
             let own = BTreeSet::from_iter(objects_of(&tablet).filter(|name| lost.contains(name)).cloned());
-            let Some(first) = own.first() else { continue };
+            let has_had_jobs = || tablet.last_fold() > last_lsn || objects_of(&tablet).any(|name| new.contains(name));
+            let first = match own.first() {
+                Some(name) => name.to_string(),
+                None if self.unbuildable.contains(&tablet.table) && has_had_jobs() => {
+                    format!("some object of tablet {}", tablet.id)
+                }
+                None => continue,
+            };
             match self.ask_runner(context, tablet, is_wanted).await {
                 Ok(written) => self.never_logged.extend(&own - &written),
                 Err(error) => {

@@ -54,6 +54,7 @@ impl StateMachine {
                 HistoryEdit::SaveDeparted { saved, tables }
             }
             HistoryCommand::GiveUp { tables, why } => HistoryEdit::GiveUp { tables, why },
+            HistoryCommand::Thin => HistoryEdit::Thin,
             HistoryCommand::NoteVacuum(table) => HistoryEdit::NoteVacuum(table),
             HistoryCommand::Offer { name } => {
                 let kept = self.catalog.history.kept_by(find(&name)?);

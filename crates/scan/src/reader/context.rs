@@ -428,7 +428,8 @@ impl ReadContext {
         })
     }
 
-    /// Whether a missing object may be garbage rather than lost: the horizon has passed the snapshot, and no table has it now.
+    /// Whether a missing object may be garbage rather than lost: the horizon has passed the snapshot, which history does not
+    /// keep, and no table has it now.
     async fn may_have_been_collected(&self, extents: &[Extent]) -> bool {
         // This node's own catalog may be from before the collection.
         let catalog = match self.reader.0.log.snapshot().await {
@@ -437,7 +438,9 @@ impl ReadContext {
         };
         let live = || catalog.tablets.values().flat_map(|tablet| tablet.files.values()).flat_map(|file| file.objects());
         let mut objects = extents.iter().map(|extent| &extent.object).dedup();
-        catalog.horizon > self.at && objects.any(|object| !live().contains(&object))
+        catalog.horizon > self.at
+            && !catalog.history.checkpoints.contains_key(&self.at)
+            && objects.any(|object| !live().contains(&object))
     }
 
     pub(super) async fn read_delta(&self, wants: Vec<(TabletId, Want)>) -> Result<Vec<Fetched>> {
