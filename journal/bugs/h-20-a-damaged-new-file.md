@@ -16,4 +16,5 @@
 **Tests.** The cases of H-20.
 
 **Cost.** Each new object that lasts until a checkpoint is read once more, and the checkpoint waits for that. A delta node holds 16 MiB or one file for it, outside the memory of its jobs.
+After a fold of 300,000 rows into 12 MB, `CREATE SNAPSHOT` took 1.6 s, against 1.5 s before: one run of each, on a busy machine and not the same optimisation. It has not been measured under heavy writes.
 A damaged file that cannot be made again now holds checkpoints back, as a missing one does. The files of loads and clones are not read, since the log could not mend them.
