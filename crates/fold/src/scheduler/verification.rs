@@ -53,7 +53,9 @@ impl Verification {
                 sleep(settings.scheduler_interval / 4).await;
                 continue;
             }
-            let give_out_at = |time| drop(self.unanswered.lock().entry(index).and_modify(|due| *due = time));
+            let give_out_at = |time| {
+                self.unanswered.lock().entry(index).and_modify(|due| *due = time);
+            };
             give_out_at(Instant::now() + settings.reply_timeout / 2);
             let allowed = escalating_timeout(settings.job_timeout, failures);
             match host.rpc.call(address, &self.batches[index], allowed).await {
