@@ -35,4 +35,7 @@ arrived. A producer can still deliver an earlier change later than that. If its 
 | `may_be_repeat` compares positions out of commit order | I-8. |
 | Large values of rarer types | A-250. |
 | A column that is dropped and added again keeps its old values | Y-52, if a record lies between the two. Otherwise nothing shows it, and the manual asks for a snapshot. |
+| I-1 through the connector for MariaDB | True for a default that is changed before the next record. The first update of an older row now shows it. |
+| `ts_us`, which is Connect's clock, orders a `TRUNCATE` | No longer for PostgreSQL and MySQL. `a_truncate_takes_effect_at_its_own_place_and_once` has no such time. |
+| Real compaction, restarts of brokers, paused nodes and failovers | Cases have them: those of A-341 and A-342, `source_kafka.py` and the random test. A cut between Silt and Kafka was not tried. |
 | Debezium's crash case stopped on a busy machine | Y-20. |

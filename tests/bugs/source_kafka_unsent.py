@@ -9,7 +9,8 @@ from kafka import Broker, Connect
 from source_debezium import LARGE_TEXT
 from source_history import RestorableOrigin
 from source_kafka_order import TOPIC, Followed, sent
-from sources import Origin, rows, state
+from source_mysql import PORT, Mysql
+from sources import PASSWORD, Origin, rows, state
 
 SIGNALS = "CREATE TABLE signals (id text PRIMARY KEY, type text, data text)"
 TABLE = "CREATE TABLE t (id int PRIMARY KEY, a int, b int DEFAULT 5, z int); INSERT INTO t VALUES (1, 1, 10, 0), (2, 2, 20, 0)"
@@ -106,6 +107,18 @@ def an_old_row_that_belies_a_default_is_told_of_until_a_snapshot():
         it.mend("id, x")
 
 
+@case
+def an_old_row_of_mariadb_that_belies_a_default_is_told_of():
+    with Mysql() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
+        client = cluster.connect()
+        origin.ask("GRANT ALL ON *.* TO feeder; CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")
+        connect.capture_mariadb(PORT, PASSWORD, "m")
+        begin(client, broker, "'m.shop.t'")
+        until(lambda: outcome(client, "SELECT count(*) FROM t") == [(2,)], 120, "the first rows")
+        origin.ask("ALTER TABLE t ADD a int DEFAULT 6, ADD b int DEFAULT 7; ALTER TABLE t ALTER b SET DEFAULT 8; UPDATE t SET n = 1 WHERE id = 1")
+        assert happens(lambda: "t.b may be wrong" in (state(client)[1] or ""), 60), f"it is {state(client)}, and has {rows(client, 't')}"
+
+
 def publish_another_column(first_rows):
     published = "PUBLICATION db {} TABLE signals, t (id, {}, z)"
     script = f"CREATE TABLE t (id int PRIMARY KEY, a int DEFAULT 1, b int, z int); {first_rows}; CREATE {published.format('FOR', 'a')}"
@@ -145,9 +158,18 @@ def snapshot(lsn, ids, is_finished=True):
 def rows_that_go_between_two_tries_at_a_snapshot_do_not_stay_in_a_compacted_topic():
     with Broker() as broker, Cluster() as cluster:
         it = Followed(broker, cluster, **{"cleanup.policy": "compact"})
-        it.take(*snapshot(10, [1, 2, 3], is_finished=False))
-        it.take(*snapshot(20, [2, 3, 4]))
-        it.expect_of_a_copy_too((2, None), (3, None), (4, None))
+        it.take(*snapshot(10, range(1, 20), is_finished=False))
+        it.take(*snapshot(20, range(2, 30)))
+        it.expect_of_a_copy_too(*((id, None) for id in range(2, 30)))
+
+
+@case
+def a_snapshot_that_goes_on_from_its_last_try_removes_no_rows():
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        it.take(*snapshot(10, range(20), is_finished=False))
+        it.take(*snapshot(20, range(18, 30)))
+        assert outcome(it.client, "SELECT count(*) FROM t") == [(30,)], "the rows of the first try are lost"
 
 
 @case

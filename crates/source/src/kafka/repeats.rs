@@ -50,7 +50,7 @@ pub(super) enum RecordVerdict {
     /// It is a `TRUNCATE` of one of the tables that share the topic, and nothing tells which rows are that one's.
     PartialTruncate,
     /// Debezium has begun its first snapshot again, and will send no delete for the rows that have gone since its last try.
-    /// That holds only if Kafka has removed no record, such as the last of that try.
+    /// The follower must still check that against the topic.
     SnapshotRestarts,
     /// The database's positions have begun anew.
     Reset {

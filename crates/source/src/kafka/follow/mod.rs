@@ -38,6 +38,9 @@ use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::SentValue;
 use crate::run::{SourceRun, cannot_follow, is_lasting};
 
+/// So many of a table's first rows may have gone between two tries at its snapshot.
+const EARLY_OFFSETS: i64 = 1000;
+
 /// Why a follower has ended, other than by an error.
 pub(super) enum FollowerEnding {
     /// It has reached its limits, the partitions or their leaders have changed, or older rows must be filled in.
@@ -316,7 +319,7 @@ impl<'a> TopicFollower<'a> {
             }
             RecordVerdict::New => return self.take(index).await,
             RecordVerdict::SnapshotRestarts => {
-                if self.readers[self.topics[place].readers.clone()].iter().all(|it| it.taken.holes_until == 0) {
+                if self.starts_over(index).boxed().await? {
                     self.truncate(place).boxed().await?;
                 }
                 return self.take(index).boxed().await;
@@ -352,6 +355,25 @@ impl<'a> TopicFollower<'a> {
             }
         }
         Ok(Turn::Done)
+    }
+
+    /// Whether the reader's next row was among the first of an earlier try at the snapshot, of which no record has been missed.
+    /// A filter can make a new try go on from where the last one ended, and then it brings none of the earlier rows.
+    async fn starts_over(&mut self, index: usize) -> Result<bool> {
+        let reader = &self.readers[index];
+        let FollowedTopic { records, readers, .. } = &mut self.topics[reader.place];
+        if self.readers[readers.clone()].iter().any(|it| it.taken.holes_until > 0) {
+            return Ok(false);
+        }
+        let mut is_early = false;
+        let find = |_, record: &KafkaRecord| {
+            is_early |= reader.stamp.is_some_and(|next| next.key == records.stamp(record).key);
+            ControlFlow::Continue(())
+        };
+        let first = samples::RecordRange::new(reader.number, 0..(reader.taken.next_offset / 2).min(EARLY_OFFSETS));
+        samples::visit(&mut self.cluster, &self.applier.run.source.tables[reader.place].origin, vec![first], find)
+            .await?;
+        Ok(is_early)
     }
 
     async fn recall(&mut self, place: usize) -> Result<()> {
