@@ -23,10 +23,11 @@ Both sides are encoded as the mirror stores them, so no spelling matters. The tw
 ## What it costs
 
 A table of 1,000,000 narrow rows in MariaDB had one writer of a few hot keys. The build was unoptimized, and the machine busy. Two comparisons took 18 and 19 seconds, and one copy 16.
+With twice the rows, two took 38 and 51 seconds, and two more had not ended after 60, at a load average of over 300.
 So it takes about as long as a copy, but writes nothing, and the source can follow meanwhile.
 
 ## What remains
 
 New changes wait for only 20 seconds, and not at all if the source is over 32 MiB behind, since a restart must not leave a large mirror hours out of date.
-So if such a server does differ, its mirror shows new changes on top of wrong rows until the comparison gets there. `error` says that it is comparing.
+So if such a server does differ, its mirror shows new changes on top of wrong rows until the comparison gets there (G-51). `error` says that it is comparing.
 A change under `sql_log_bin = 0` needs no restart, and so is found only at the next. A comparison that is interrupted starts over.

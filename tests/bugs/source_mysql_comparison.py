@@ -105,3 +105,17 @@ def ddl_that_a_filter_hid_in_a_pause_is_noticed():
                 origin.restart()
             origin.expect_mirror(client, "t")
         assert rows(client, "t") == []
+
+
+@case
+def no_new_change_is_shown_before_a_comparison_that_is_held_up():
+    """G-51: a lock stands for a large table."""
+    with ThreadPoolExecutor() as pool, mirrored() as (origin, client):
+        with paused(client):
+            origin.restart("--skip-log-bin")
+            origin.insert(3)
+            origin.restart()
+            origin.insert(4)
+            pool.submit(origin.ask, "LOCK TABLES t WRITE; DO sleep(300)")
+            until(lambda: origin.ask("SHOW OPEN TABLES FROM shop WHERE in_use"))
+        assert not happens(lambda: [b"4", None] in rows(client, "t"), 60), f"it is {state(client)}, and has row 4 without row 3"
