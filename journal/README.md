@@ -389,6 +389,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-382: Statements in other databases have every table copied](bugs/a-382-statements-in-other-databases.md)
 - [A-383: A new password after a failover costs a copy](bugs/a-383-password-after-a-failover.md)
 - [A-384: Three odd values differ between the copy and the log](bugs/a-384-odd-values-by-copy-and-log.md)
+- [A-410: A cascade that only the new primary has is missed](bugs/a-410-cascade-of-the-new-primary.md)
+- [A-411: `SET STATEMENT` hides a logged query's writes](bugs/a-411-query-under-set-statement.md)
+- [A-412: Another role's partition stops the source if its first writer is older](bugs/a-412-open-writer-and-anothers-partition.md)
+- [A-413: A label that only the new primary has stops the source](bugs/a-413-label-of-the-new-primary.md)
+- [A-414: With two connections, a comparison beside the follower never ends](bugs/a-414-comparison-with-two-connections.md)
 - [E-5: `UNDROP` undoes a `REVOKE` and a `DROP OWNED`](bugs/e-5-undrop-undoes-revoke.md)
 - [E-6: After a source's new copy, `VACUUM FULL` names no snapshot or clone](bugs/e-6-notice-forgets-a-copied-mirror.md)
 - [E-7: A materialized view leaks the groups that it hides](bugs/e-7-materialized-view-leaks-groups.md)

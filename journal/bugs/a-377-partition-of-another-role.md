@@ -10,4 +10,4 @@
 
 **Test.** The cases of A-377 in `tests/bugs/cases.txt`.
 
-**Cost.** One that cannot be read, and is filled by the transaction that makes it, still stops the source, since a `TRUNCATE` cannot be ruled out.
+**Cost.** None.

@@ -14,7 +14,7 @@ use silt_core::Result;
 use silt_core::catalog::OriginTable;
 
 use crate::postgres::connection::OriginConnection;
-use crate::postgres::describe::FoundTable;
+use crate::postgres::describe::{FoundTable, quoted_name};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::postgres::visibility::Visibility;
 
@@ -163,12 +163,21 @@ impl FirstRow {
         key: &[Bytes],
         maker: u32,
     ) -> Result<RowFate> {
-        let Some(leaf) = found.leaves.iter().find(|leaf| leaf.oid == self.partition && leaf.is_readable) else {
+        let Some(leaf) = found.leaves.iter().find(|leaf| leaf.oid == self.partition) else {
             return Ok(RowFate::Missed);
         };
+        let rows = if leaf.is_readable {
+            format!("ONLY {} WHERE true", leaf.quoted_name)
+        } else {
+            // The bounds keep the other partitions from being read.
+            let [bounds] = origin
+                .query_one(&format!("SELECT coalesce(pg_get_partition_constraintdef({}), 'true')", leaf.oid))
+                .await?;
+            format!("{} WHERE ({bounds}) AND tableoid = {}", quoted_name(&found.table), leaf.oid)
+        };
         let mut sql = format!(
-            "SELECT xmin::text IN ('{}', '{maker}') FROM ONLY {} WHERE ctid < '({FIRST_PAGES},0)'",
-            self.transaction, leaf.quoted_name
+            "SELECT xmin::text IN ('{}', '{maker}') FROM {rows} AND ctid < '({FIRST_PAGES},0)'",
+            self.transaction
         );
         // The operators of an extension's type are not on the search path, so the values are compared as the stream spells them.
         for (column, text) in found.table.columns.iter().filter(|column| column.key_place.is_some()).zip(key) {

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::binlog::LogStart;
-use super::connection::MysqlConnection;
+use super::connection::{MysqlConnection, is_one_too_many};
 use super::copy::{KeyRange, SnapshotReader};
 use super::describe::{describe, has_same_columns};
 use super::follow::{commit_numbers, follow, known_gtids};
@@ -45,7 +45,17 @@ const REST_RATIO: u32 = 3;
 const SHORTEST_REST: Duration = Duration::from_secs(1);
 const COMPARING: &str = "comparing its rows with those of the server, which has restarted or been replaced";
 
-/// Marks the first table that differs as stale, and with it all that have yet to be compared.
+enum TableVerdict {
+    Same,
+    /// The log is then trusted for none of the tables that have yet to be compared.
+    OtherRows,
+    /// That may be the work of DDL which the source has yet to read.
+    OtherDefinition,
+    /// The follower must give up its own for a while.
+    NeedsConnection,
+}
+
+/// If it returns before the comparison has ended, the next call goes on from there.
 pub(super) async fn compare(run: &mut SourceRun, witness: BinlogWitness) -> Result<(), SourceSetback> {
     let has_ended = CancellationToken::new();
     let may_follow = has_ended.child_token();
@@ -62,12 +72,21 @@ pub(super) async fn compare(run: &mut SourceRun, witness: BinlogWitness) -> Resu
         let origin = witness.server.connect(&run.address()?).await?;
         follow(run, origin, witness, Some(has_ended)).boxed().await?;
     }
-    let difference = comparing.await.map_err(Error::internal)??;
+    let (place, verdict) = comparing.await.map_err(Error::internal)??;
     run.reread().await?;
-    if let Some(place) = difference {
-        let tables = &run.source.tables;
-        let why = format!("the server's table \"{}\" has other rows than its log gave", tables[place].origin.name);
-        run.start_over(SourceEvent::Stale((place..tables.len()).collect()), &why).await?;
+    run.compared_tables = place;
+    let source = run.source.clone();
+    let why = |what: &str| format!("the server's table \"{}\" has {what}", source.tables[place].origin.name);
+    match verdict {
+        TableVerdict::Same => {}
+        TableVerdict::OtherRows => {
+            let stale = SourceEvent::Stale((place..source.tables.len()).collect());
+            run.start_over(stale, &why("other rows than its log gave")).await?
+        }
+        TableVerdict::OtherDefinition => {
+            return Ok(run.start_over(SourceEvent::Stale(vec![place]), &why("been altered")).await?);
+        }
+        TableVerdict::NeedsConnection => return Ok(()),
     }
     Ok(commit_numbers(run, vec![(UNCOMPARED.into(), 0)]).await?)
 }
@@ -76,8 +95,8 @@ async fn first_difference(
     mut run: SourceRun,
     server: ServerState,
     may_follow: CancellationToken,
-) -> Result<Option<usize>> {
-    let mut place = 0;
+) -> Result<(usize, TableVerdict)> {
+    let mut place = run.compared_tables;
     while place < run.source.tables.len() {
         let node = run.node.clone();
         let turn = node.comparers.acquire().await.map_err(Error::internal)?;
@@ -85,19 +104,23 @@ async fn first_difference(
         let outcome = is_same(&mut run, server, place).boxed().await;
         drop(turn);
         match outcome {
-            Ok(true) => place += 1,
-            Ok(false) => return Ok(Some(place)),
+            Ok(TableVerdict::Same) => place += 1,
+            Ok(verdict) => return Ok((place, verdict)),
             Err(error) => {
+                let needs_connection = is_one_too_many(&error);
                 run.report(SourceState::Running, Some(error.context(COMPARING).message)).await?;
                 may_follow.cancel();
                 sleep((REST_RATIO * began.elapsed()).max(SHORTEST_REST)).await;
+                if needs_connection {
+                    return Ok((place, TableVerdict::NeedsConnection));
+                }
             }
         }
     }
-    Ok(None)
+    Ok((place, TableVerdict::Same))
 }
 
-async fn is_same(run: &mut SourceRun, server: ServerState, place: usize) -> Result<bool> {
+async fn is_same(run: &mut SourceRun, server: ServerState, place: usize) -> Result<TableVerdict> {
     run.position = run.node.position(&run.source).await?;
     run.reread().await?;
     let followed = known_gtids(run)?;
@@ -108,7 +131,10 @@ async fn is_same(run: &mut SourceRun, server: ServerState, place: usize) -> Resu
 
     let mut reader = SnapshotReader::new(server.connect(&run.address()?).await?).await?;
     let visible = begin(&mut reader).await?;
-    let found = describe(&mut reader.origin, [table.schema.clone(), table.name.clone()]).await?.table;
+    let found = describe(&mut reader.origin, [table.schema.clone(), table.name.clone()]).await?;
+    if !found.obstacles.is_empty() || !has_same_columns(table, &found.table) {
+        return Ok(TableVerdict::OtherDefinition);
+    }
     let end = log_end(&mut reader.origin).await?;
     if !visible.covers(&followed) {
         return Err(Error::retry("the server has yet to commit a transaction that it sent"));
@@ -122,9 +148,6 @@ async fn is_same(run: &mut SourceRun, server: ServerState, place: usize) -> Resu
     let has_all = |log: &LogReader, _: &GtidSet| log.has_ended || log.has_reached(&end);
     let (_, later) = read_patches(&mut log, gtids, has_all, &[table]).await?.ok_or_else(behind)?;
     drop(log);
-    if !has_same_columns(table, &found) {
-        return Ok(false);
-    }
 
     let mut rows = MirrorRows::new(run, &mirror, table)?;
     let (mut of_mirror, mut of_server) = (RowSum::default(), RowSum::default());
@@ -141,7 +164,8 @@ async fn is_same(run: &mut SourceRun, server: ServerState, place: usize) -> Resu
         of_server.add(&rows.take_batch(), &later_keys)?;
     }
     of_server.add(&rows.take_batch(), &later_keys)?;
-    reader.finish().await.map(|()| of_mirror == of_server)
+    reader.finish().await?;
+    Ok(if of_mirror == of_server { TableVerdict::Same } else { TableVerdict::OtherRows })
 }
 
 fn keys_of(patch: &TablePatch, rows: &mut MirrorRows) -> Result<StoredKeys> {

@@ -41,6 +41,7 @@ pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
         ServerHistory::Doubted(why) => return Ok(run.forget_position(why).await?),
     };
     if known.as_ref() != Some(&witness) {
+        run.compared_tables = 0;
         let mut numbers = witness.numbers();
         numbers.push((UNCOMPARED.into(), is_uncompared.into()));
         commit_numbers(run, numbers).await?;

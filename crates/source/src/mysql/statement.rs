@@ -21,10 +21,11 @@ pub(super) enum StatementKind {
 impl StatementKind {
     pub fn of(text: &str) -> Self {
         let mut words = Keywords { rest: text, has_met_condition: false };
-        let mut first = Vec::from_iter(words.by_ref().take(2));
-        if first == ["set", "statement"] {
-            first = words.by_ref().skip_while(|word| *word != "for").skip(1).take(2).collect();
+        if words.clone().take(2).eq(["set", "statement"]) {
+            words.find(|word| *word == "for");
         }
+        let statement = words.clone();
+        let first = Vec::from_iter(words.by_ref().take(2));
         let kind = match first[..] {
             ["begin"] | ["xa", "start"] => Self::Begin,
             ["commit"] => Self::Commit,
@@ -36,7 +37,7 @@ impl StatementKind {
             | ["set", "password" | "default"]
             | ["analyze" | "optimize", "table" | "tables"]
             | ["savepoint" | "xa" | "grant" | "revoke" | "flush", ..] => Self::Harmless,
-            ["create", _] if fills_a_table(text) => Self::Other,
+            ["create", _] if fills_a_table(statement) => Self::Other,
             ["create" | "alter" | "drop" | "rename" | "truncate" | "repair", ..] => Self::Ddl,
             _ => Self::Other,
         };
@@ -45,13 +46,13 @@ impl StatementKind {
 }
 
 /// Where rows are logged, `CREATE TABLE … SELECT` comes without its query.
-fn fills_a_table(text: &str) -> bool {
-    let words = Keywords { rest: text, has_met_condition: false };
+fn fills_a_table(words: Keywords<'_>) -> bool {
     let mut words = words.skip_while(|word| matches!(*word, "create" | "or" | "replace" | "temporary"));
     words.next() == Some("table") && words.any(|word| word == "select")
 }
 
 /// The words that are outside comments and quotes.
+#[derive(Clone)]
 struct Keywords<'a> {
     rest: &'a str,
     /// Whether it has entered a comment such as `/*!80000 … */`, which only some servers run.
