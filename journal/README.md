@@ -394,6 +394,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-412: Another role's partition stops the source if its first writer is older](bugs/a-412-open-writer-and-anothers-partition.md)
 - [A-413: A label that only the new primary has stops the source](bugs/a-413-label-of-the-new-primary.md)
 - [A-414: With two connections, a comparison beside the follower never ends](bugs/a-414-comparison-with-two-connections.md)
+- [A-415: The same URL with no password does not confirm a new server](bugs/a-415-same-url-in-a-pause.md)
 - [E-5: `UNDROP` undoes a `REVOKE` and a `DROP OWNED`](bugs/e-5-undrop-undoes-revoke.md)
 - [E-6: After a source's new copy, `VACUUM FULL` names no snapshot or clone](bugs/e-6-notice-forgets-a-copied-mirror.md)
 - [E-7: A materialized view leaks the groups that it hides](bugs/e-7-materialized-view-leaks-groups.md)

@@ -1,11 +1,12 @@
 """What a test of the comparison of mirrors found. MYSQLD works as in source_mysql.py, but SET STATEMENT is for MariaDB alone."""
 
-from harness import case, happens, outcome, until
+from harness import Cluster, case, happens, outcome, until
 from source_failovers import expect_same_or_stopped, fail_over, wait_for_replica, with_a_replica
-from source_mysql_history import mirrored, paused
+from source_mysql import PORT, URL
+from source_mysql_history import TABLE, RestorableMysql, follow, mirrored, paused
 from source_takeovers import NEW_PARTITION, PARTED, expect_same
 from source_takeovers import mirrored as mirrored_postgres
-from sources import rows, state
+from sources import SPELLED, rows, state
 
 
 def roll_out_a_foreign_key(action):
@@ -121,3 +122,30 @@ def a_comparison_ends_with_two_connections():
 def a_comparison_ends_with_two_connections_control():
     """A-414"""
     compare_after_a_backlog(3)
+
+
+def replace_a_server_in_a_pause(has_password):
+    url = URL if has_password else URL.replace(f":{SPELLED}", "")
+    with RestorableMysql() as first, RestorableMysql("--server-id=2", f"--port={PORT + 1}") as second, Cluster() as cluster:
+        for server in first, second:
+            server.ask(TABLE if has_password else f"{TABLE}; ALTER USER feeder IDENTIFIED BY ''")
+        client = follow(first, cluster, url)
+        second.insert(7)
+        with paused(client):
+            first.kill()
+            second.restart(f"--port={PORT}")
+            client.execute(f"ALTER SOURCE s CONNECTION '{url}'")
+        until(lambda: state(client)[0] == "failed" or rows(client, "t") == second.ask("SELECT * FROM t"))
+        assert state(client)[0] != "failed", f"it is {state(client)}"
+
+
+@case
+def a_url_with_no_password_may_be_given_again_in_a_pause():
+    """A-415"""
+    replace_a_server_in_a_pause(has_password=False)
+
+
+@case
+def a_url_with_no_password_may_be_given_again_in_a_pause_control():
+    """A-415"""
+    replace_a_server_in_a_pause(has_password=True)

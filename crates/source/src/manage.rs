@@ -130,8 +130,8 @@ async fn reconnect_mysql(
     let (identity, _, found) = mysql::inspect(address, Some(names)).await?;
     refuse_any(Vec::new(), &found).map_err(|error| error.context("cannot follow that database"))?;
     // A password is sealed differently each time. With none, the source's task could not tell that its URL was given again.
-    let is_confirmed = source.state == SourceState::Failed
-        && address.seal(&keys_of(workspace), source.server.identity.clone())? == source.server;
+    let looks_unchanged = address.seal(&keys_of(workspace), source.server.identity.clone())? == source.server;
+    let is_confirmed = source.state == SourceState::Failed && looks_unchanged;
     let needs_copy = is_confirmed || !moved.is_empty();
     if !moved.is_empty() {
         workspace.push_ddl(Ddl::Source(SourceDdl::Note(source.task, SourceEvent::Described(moved)))).await?;
@@ -141,7 +141,7 @@ async fn reconnect_mysql(
     let has_witness = !workspace.resources().engine.log().offsets(source.task).await?.is_empty();
     Ok(match needs_copy {
         true if identity == *known => identity + ANEW,
-        false if has_witness || known.strip_suffix(ANEW) == Some(&identity) => known.clone(),
+        false if (has_witness && !looks_unchanged) || known.strip_suffix(ANEW) == Some(&identity) => known.clone(),
         _ => identity,
     })
 }
