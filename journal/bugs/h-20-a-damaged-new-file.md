@@ -13,6 +13,8 @@
 | The leader reads them | A log node has neither the memory nor the link. |
 | **The delta nodes share the reading** | Chosen, and the only one built. |
 
+At first every read went through the link's window, which let only two small packs through at a time. With 240 packs and a store that took a second, the simulation needed five checkpoints for two. Small objects now bypass the window.
+
 **Tests.** The cases of H-20.
 
 **Cost.** Each new object that lasts until a checkpoint is read once more, and the checkpoint waits for that. A delta node holds 16 MiB or one file for it, outside the memory of its jobs.

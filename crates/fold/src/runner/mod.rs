@@ -78,6 +78,7 @@ impl Jobs {
 pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
     let jobs = Jobs::default();
     routes.on(&jobs, Jobs::has);
+    routes.on(&Context { store: context.store.background(), ..context.clone() }, verification::verify);
     let memory = Arc::new(JobMemory::new(node.job_memory_bytes()));
     let context = Context {
         store: context.store.background().windowed(),
@@ -85,7 +86,6 @@ pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
         local: Some(node),
         ..context.clone()
     };
-    routes.on(&context, verification::verify);
     routes.on(&(context.clone(), memory.clone()), remaking::remake);
     routes.on(&(context, jobs, memory), run);
 }

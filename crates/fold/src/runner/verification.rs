@@ -46,6 +46,9 @@ pub(super) async fn verify(context: Context, VerifyObjects(objects): VerifyObjec
     let Context { store, host, .. } = &context;
     let reads = objects.into_iter().map(|(name, expected)| {
         let read = async move {
+            // The window charges every read of a whole object for megabytes, so small ones would go two at a time.
+            let is_small = expected.size_bytes() <= BATCH_BYTES / READS_AT_ONCE as u64;
+            let store = &if is_small { store.clone() } else { store.windowed() };
             match expected.read(store, &host.cores, &name).await {
                 Err(damage) if damage.kind == ErrorKind::Corrupt => {
                     Ok(store.first_missing(std::slice::from_ref(&name)).await?.is_none().then_some(name))
