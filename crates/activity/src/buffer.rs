@@ -11,17 +11,20 @@ use crate::session::SessionReport;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum RecordReason {
     Ddl,
+    /// DDL that was rolled back.
+    Undone,
     Failed,
     Slow,
     Sample,
 }
 
 impl RecordReason {
-    pub const ALL: [Self; 4] = [Self::Ddl, Self::Failed, Self::Slow, Self::Sample];
+    pub const ALL: [Self; 5] = [Self::Ddl, Self::Undone, Self::Failed, Self::Slow, Self::Sample];
 
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Ddl => "ddl",
+            Self::Undone => "undone",
             Self::Failed => "failed",
             Self::Slow => "slow",
             Self::Sample => "sample",
@@ -32,7 +35,7 @@ impl RecordReason {
         let eighths = match self {
             Self::Ddl => 8,
             Self::Slow => 7,
-            Self::Failed => 6,
+            Self::Failed | Self::Undone => 6,
             Self::Sample => 4,
         };
         buffer_bytes / 8 * eighths
@@ -53,6 +56,12 @@ pub(crate) struct RecordedStatement {
 /// About what the short texts of one statement take together.
 const NAMES_BYTES: usize = 128;
 
+impl RecordedStatement {
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + NAMES_BYTES + self.session.work.text.len() + self.error.as_ref().map_or(0, String::len)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct StatementBuffer {
     pub statements: Vec<RecordedStatement>,
@@ -62,8 +71,7 @@ pub(crate) struct StatementBuffer {
 
 impl StatementBuffer {
     pub fn push(&mut self, statement: RecordedStatement) {
-        let texts_bytes = statement.session.work.text.len() + statement.error.as_ref().map_or(0, String::len);
-        self.size_bytes += size_of::<RecordedStatement>() + NAMES_BYTES + texts_bytes;
+        self.size_bytes += statement.size_bytes();
         self.statements.push(statement);
     }
 }

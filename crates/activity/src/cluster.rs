@@ -143,12 +143,20 @@ impl ClusterSessions {
     }
 }
 
-/// `silt.sessions`. It lacks those of a node that does not answer.
+/// `silt.sessions`. It lacks those of a node that does not answer, and its reader is warned of that.
 impl SuppliedTable for ClusterSessions {
     fn rows<'a>(&'a self, source: &'a RowSource) -> BoxFuture<'a, Result<Vec<SystemRow>>> {
         Box::pin(async move {
             let mut rows = Vec::new();
             for (node, sessions) in self.list(ListSessions(None)).await {
+                if sessions.is_err()
+                    && let Some(reader) = self.0.by_pid.lock().get(&source.settings.connection)
+                {
+                    reader
+                        .warnings
+                        .lock()
+                        .insert(format!("{} did not answer, so its sessions are left out", node.name));
+                }
                 for SessionReport { pid, login, client_address, client_port, work } in sessions.unwrap_or_default() {
                     if source.sees_work_of(login) || (pid == source.settings.connection && node.name == self.0.me.name)
                     {

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -17,7 +18,7 @@ use silt_query::QuerySettings;
 use silt_sql::{Parameter, PgType};
 use silt_statements::{SqlWriter, apply_ddl};
 use silt_txn::{TransactionManager, WriteMode};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::QueryHistorySettings;
@@ -46,6 +47,8 @@ const COLUMNS: [(&str, ColumnType); 18] = [
 ];
 /// The `reason` of the row that stands for the statements which did not fit.
 const DROPPED: &str = "dropped";
+/// How long the reply to DDL waits for its record. An operator must be able to mend a cluster that takes no rows.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
@@ -68,6 +71,12 @@ struct HistoryWriter {
     is_filling_up: Notify,
     /// What has left the buffer, until it is known to be committed.
     unwritten: tokio::sync::Mutex<Vec<HistoryRow>>,
+    /// The sessions that wait for what is in the buffer to be committed.
+    waiting: Mutex<Vec<oneshot::Sender<()>>>,
+    /// Whether one has waited in vain, and nothing has been written since.
+    is_behind: AtomicBool,
+    /// The size of the statements that open transactions hold back.
+    held_bytes: AtomicUsize,
 }
 
 fn text(text: Option<&str>) -> Value {
@@ -76,7 +85,7 @@ fn text(text: Option<&str>) -> Value {
 
 impl QueryHistory {
     pub fn new(node: NodeName, transactions: TransactionManager, settings: QueryHistorySettings) -> Self {
-        let (buffer, has_begun_to_fill, is_filling_up, unwritten) = Default::default();
+        let (buffer, has_begun_to_fill, is_filling_up, unwritten, waiting, is_behind, held_bytes) = Default::default();
         Self(Arc::new(HistoryWriter {
             node,
             settings,
@@ -85,6 +94,9 @@ impl QueryHistory {
             has_begun_to_fill,
             is_filling_up,
             unwritten,
+            waiting,
+            is_behind,
+            held_bytes,
         }))
     }
 
@@ -103,8 +115,7 @@ impl QueryHistory {
             let statement = statement();
             buffer.lock().push(statement);
         } else {
-            buffer.lock().dropped += 1;
-            metrics::counter!("silt_query_history_dropped_total").increment(1);
+            self.count_dropped();
         }
         self.0.has_begun_to_fill.notify_one();
         // Only an audit's statements bring a write forward. Those of an overloaded cluster must not add to its load.
@@ -113,12 +124,38 @@ impl QueryHistory {
         }
     }
 
+    pub(crate) fn count_dropped(&self) {
+        self.0.buffer.lock().dropped += 1;
+        metrics::counter!("silt_query_history_dropped_total").increment(1);
+    }
+
+    pub(crate) fn held_bytes(&self) -> &AtomicUsize {
+        &self.0.held_bytes
+    }
+
+    /// Has what is recorded written now, and waits a short while for that.
+    pub(crate) async fn save(&self) {
+        if self.0.settings.retention.is_zero() {
+            return;
+        }
+        let (sender, written) = oneshot::channel();
+        self.0.waiting.lock().extend((!self.0.is_behind.load(Ordering::Relaxed)).then_some(sender));
+        self.0.has_begun_to_fill.notify_one();
+        self.0.is_filling_up.notify_one();
+        if timeout(LONGEST_WAIT, written).await.is_err() {
+            self.0.is_behind.store(true, Ordering::Relaxed);
+        }
+    }
+
     pub fn keep_writing(&self) -> BoxFuture<'_, Infallible> {
         let writing = async {
             loop {
                 self.0.has_begun_to_fill.notified().await;
                 timeout(self.0.settings.write_interval, self.0.is_filling_up.notified()).await.ok();
+                let waiting = std::mem::take(&mut *self.0.waiting.lock());
                 self.0.write_until_done().await;
+                self.0.is_behind.store(false, Ordering::Relaxed);
+                waiting.into_iter().for_each(|session| _ = session.send(()));
             }
         };
         let trimming = async {
@@ -184,7 +221,8 @@ impl HistoryWriter {
     }
 
     async fn commit(&self, rows: &[HistoryRow]) -> Result<()> {
-        let (name, begin) = (RelationName::query_history(), || self.transactions.begin(RoleId::ADMIN, CommitDelay::On));
+        let (name, begin) =
+            (RelationName::query_history(), || self.transactions.begin(RoleId::ADMIN, CommitDelay::Off));
         let mut creation = begin();
         if creation.catalog().await?.table_named(&name).is_none() {
             let mut schema = Schema::new(&COLUMNS, 1);

@@ -15,6 +15,7 @@ mod buffer;
 mod cluster;
 #[cfg(test)]
 mod formats;
+mod held;
 mod history;
 mod redaction;
 mod session;
@@ -27,4 +28,4 @@ pub use self::history::QueryHistory;
 pub use self::session::{SessionIdentity, SessionStatus};
 pub use self::settings::QueryHistorySettings;
 pub use self::signal_calls::SignalCalls;
-pub use self::tracker::SessionTracker;
+pub use self::tracker::{CatalogEffect, SessionTracker};

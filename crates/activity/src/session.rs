@@ -1,5 +1,6 @@
 //! One session, as other sessions see it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use parking_lot::Mutex;
@@ -64,6 +65,8 @@ pub(crate) struct TrackedSession {
     pub identity: SessionIdentity,
     pub termination: CancellationToken,
     pub work: Mutex<SessionWork>,
+    /// What its present statement has to tell its client.
+    pub warnings: Mutex<BTreeSet<String>>,
 }
 
 /// It holds no password.

@@ -97,6 +97,8 @@ pub(super) struct NamedSavepoint {
     pub settings: BlockSettings,
     /// How many portals the session had opened.
     pub portals_opened: u64,
+    /// How many statements of DDL awaited their records.
+    pub recorded_ddl: usize,
     pub _memory: HeldMemory,
 }
 
@@ -408,6 +410,8 @@ impl Session {
 
     pub(super) fn end(&mut self, committed: bool) {
         self.portals.clear();
+        // A commit has recorded its DDL already.
+        self.activity.undo_ddl(0);
         if let Some(restore) = std::mem::take(&mut self.block).restore {
             self.variables = if committed { restore.on_commit } else { restore.on_rollback };
         }

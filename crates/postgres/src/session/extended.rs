@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use silt_activity::CatalogEffect;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::CommitDelay;
@@ -60,6 +61,18 @@ impl Session {
         // A binary parameter cannot be decoded until its type is known.
         if (0..given).any(|index| bind.parameter_formats.is_binary(index) && prepared.parameter_type(index).is_none()) {
             Box::pin(self.described(&prepared)).await?;
+        }
+        // A value on the left of these takes its type from the right, but a null needs to be told, or the result's type would change.
+        let is_open_null = |index: usize| bind.parameters[index].is_none() && prepared.parameter_type(index).is_none();
+        let matches_sides = |word: &str| ["except", "intersect"].iter().any(|it| word.eq_ignore_ascii_case(it));
+        if (0..given).any(is_open_null)
+            && matches!(&prepared.statement, Statement::Query(sql) if StatementWords::new(sql).any(matches_sides))
+            && let Err(error) = Box::pin(self.described(&prepared)).await
+            // It may yet be possible to plan it with its values.
+            && !error.sql_state().0.starts_with(b"42")
+            && error.sql_state() != SqlState::FEATURE_NOT_SUPPORTED
+        {
+            return Err(error);
         }
         let wanted = prepared
             .described
@@ -250,7 +263,7 @@ impl Session {
         if let Some(outcome) = &mut portal.outcome {
             let tag = self.send(outcome, &portal.formats, max_rows).await?;
             let ended_with = tag.as_deref().unwrap_or_default();
-            self.activity.end(ended_with, portal.prepared.statement.is_ddl(ended_with));
+            self.note_success(&portal.prepared.statement, ended_with);
             match tag {
                 Some(tag) => self.client.replies.complete(&tag),
                 None => self.client.replies.suspended(),
@@ -268,7 +281,7 @@ impl Session {
         }
         self.activity.begin("COMMIT", self.role(), None);
         self.commit().await?;
-        self.activity.end("COMMIT", false);
+        self.activity.end("COMMIT", CatalogEffect::None);
         Ok(())
     }
 

@@ -48,7 +48,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_activity::{ClusterSessions, QueryHistory, SessionIdentity, SessionStatus, SessionTracker};
+use silt_activity::{CatalogEffect, ClusterSessions, QueryHistory, SessionIdentity, SessionStatus, SessionTracker};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, NodeName, Result};
 use silt_history::PastCatalogs;
@@ -253,6 +253,7 @@ impl Session {
             let was_idle = std::mem::take(&mut self.is_idle);
             self.is_skipping = false;
             let answered = stalls.run(self.variables.query.connection, pin!(self.answer(request, was_idle))).await;
+            self.activity.save_ddl().await;
             let has_committed = std::mem::take(&mut self.has_committed);
             if let Err(error) = answered {
                 if has_committed {
@@ -300,6 +301,19 @@ impl Session {
             ClientMessage::Sync => self.sync().await,
             ClientMessage::Malformed { error, .. } => Err(error),
             _ => Err(Error::unsupported("the protocol's function calls are not supported")),
+        }
+    }
+
+    fn note_success(&mut self, statement: &statement::Statement, tag: &str) {
+        let is_open = self.block.writes.as_ref().is_some_and(|writes| !writes.is_empty());
+        let effect = match statement {
+            _ if !statement.is_ddl(tag) || self.block.resent.is_some() => CatalogEffect::None,
+            statement::Statement::Write(_) | statement::Statement::Command(_) if is_open => CatalogEffect::Uncommitted,
+            _ => CatalogEffect::Committed,
+        };
+        self.activity.end(tag, effect);
+        for warning in self.activity.take_warnings() {
+            self.client.replies.warning(SqlState::WARNING, &warning);
         }
     }
 

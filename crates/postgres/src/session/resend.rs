@@ -128,6 +128,7 @@ impl Session {
                 return Err(error);
             }
             self.block.writes = None;
+            self.activity.undo_ddl(0);
             self.block.resent = Some(source);
             return Ok(());
         }

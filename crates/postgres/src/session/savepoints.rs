@@ -31,6 +31,7 @@ impl Session {
             variables: Arc::clone(&self.variables),
             settings,
             portals_opened: self.portals_opened,
+            recorded_ddl: self.activity.savepoint(),
         });
         Ok(())
     }
@@ -47,10 +48,12 @@ impl Session {
         self.refuse_outside_block("ROLLBACK TO SAVEPOINT")?;
         let index = self.find_savepoint(name)?;
         self.block.savepoints.truncate(index + 1);
-        let NamedSavepoint { point, variables, settings, portals_opened, .. } = &self.block.savepoints[index];
+        let NamedSavepoint { point, variables, settings, portals_opened, recorded_ddl, .. } =
+            &self.block.savepoints[index];
         if let Some(writes) = &mut self.block.writes {
             writes.roll_back_to(*point);
         }
+        self.activity.undo_ddl(*recorded_ddl);
         self.portals.retain(|_, portal| portal.number <= *portals_opened);
         self.variables = Arc::clone(variables);
         self.block.restore_settings(settings.clone());

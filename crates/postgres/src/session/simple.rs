@@ -43,7 +43,7 @@ impl Session {
                 self.commit_if_implicit().await?;
             }
             let tag = tag.unwrap_or_default();
-            self.activity.end(&tag, statement.is_ddl(&tag));
+            self.note_success(&statement, &tag);
             self.client.replies.complete(&tag);
             if self.client.is_full() {
                 self.client.flush().await?;

@@ -27,7 +27,9 @@ impl Session {
             && self.server.engine.log().is_busy()
             && self.client.try_bookmark(is_commit)
         {
+            self.activity.begin_try();
             let outcome = Box::pin(self.run_tentatively(sql)).await;
+            self.activity.end_try(outcome != Err(needs_snapshot()));
             if outcome != Err(needs_snapshot()) {
                 self.client.drop_bookmark();
                 return outcome;

@@ -3,6 +3,7 @@
 //! They let the statement fetch the rows of a whole batch at once. It may also carry out the runs that follow it with nothing in
 //! between, which are its *repeats*. Their messages are then answered here. Any others are still read and checked in their turn.
 
+use silt_activity::CatalogEffect;
 use silt_sql::Parameter;
 use silt_txn::Upcoming;
 
@@ -76,7 +77,7 @@ impl Session {
             if repeat.is_described {
                 self.client.replies.columns(None, &Default::default());
             }
-            self.activity.end(&tag, false);
+            self.activity.end(&tag, CatalogEffect::None);
             self.client.replies.complete(&tag);
         }
     }

@@ -122,6 +122,7 @@ impl Session {
             }
             None => self.server.sql_writer.execute_command_and_commit(writes, sql, &settings).boxed(),
         };
+        self.activity.begin_commit();
         let mut is_finished = false;
         let until_finished = async {
             let done = work.as_mut().await;
@@ -137,6 +138,7 @@ impl Session {
                 is_finished = true;
             }
         }
+        self.activity.end_commit(done.as_ref().err());
         if done.is_ok() {
             self.block.forget_source();
             self.has_committed = true;
@@ -180,7 +182,9 @@ impl Session {
     /// Commits the block, which ends even if that fails. A cancellation does not interrupt the commit, because only the log
     /// can say how it ended.
     pub(super) async fn commit(&mut self) -> Result<()> {
+        self.activity.begin_commit();
         let committed = Box::pin(self.commit_writes()).await;
+        self.activity.end_commit(committed.as_ref().err());
         self.end(committed.is_ok());
         committed
     }

@@ -41,8 +41,8 @@ async fn it_tells_who_dropped_a_table_and_what_failed_even_after_a_restart() {
     let own = "SELECT query, reason, command, rows, sqlstate FROM silt.query_history ORDER BY started_at";
     let expected = [
         "CREATE TABLE t AS SELECT 1 AS k|ddl|SELECT|1|NULL",
-        "TRUNCATE t|ddl|TRUNCATE TABLE|NULL|NULL",
-        "ROLLBACK|ddl|ROLLBACK|NULL|NULL",
+        "TRUNCATE t|undone|TRUNCATE TABLE|NULL|NULL",
+        "ROLLBACK|undone|ROLLBACK|NULL|NULL",
         "DROP TABLE t|ddl|DROP TABLE|NULL|NULL",
         "SELECT * FROM t WHERE k = $1|failed|NULL|NULL|42P01",
     ];
