@@ -40,6 +40,12 @@ pub struct Column {
     /// The scale that a plain `NUMERIC` had just before it became one. Every older value shows it, whatever it was written as.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub former_scale: u8,
+    /// The SQL of a constant default that another type would read otherwise. `0` is `0.00` only while the column has two places.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub written_default: Option<String>,
+    /// The name of its sequence, unless that is named after the column. It may be given before the column has that default, and outlast it.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub sequence_name: Option<String>,
 }
 
 impl Column {
@@ -55,6 +61,8 @@ impl Column {
             backfill: Value::Null,
             second_digits: None,
             former_scale: 0,
+            written_default: None,
+            sequence_name: None,
         }
     }
 

@@ -66,7 +66,9 @@ fn value_bytes(value: &Value) -> u64 {
 
 fn default_bytes(column: &Column) -> u64 {
     match &column.default {
-        ColumnDefault::Constant(value) => value_bytes(value),
+        ColumnDefault::Constant(value) => {
+            value_bytes(value) + column.written_default.as_ref().map_or(0, String::len) as u64
+        }
         ColumnDefault::Expression(sql) => sql.len() as u64,
         ColumnDefault::Sequence(_) => 0,
     }
@@ -83,6 +85,8 @@ fn check_schema(old: Option<&Schema>, new: &Schema) -> Result<()> {
         if column.name.len() as u64 > MAX_NAME_BYTES && old_column(column).is_none_or(|old| old.name != column.name) {
             check_name(&column.name)?;
         }
+        let given_bytes = column.sequence_name.as_ref().map_or(0, String::len) as u64;
+        check_size("a sequence's name", 0, given_bytes, MAX_CONSTRAINT_NAME_BYTES)?;
         if default_bytes(column).max(value_bytes(&column.backfill)) > MAX_DEFAULT_BYTES {
             let old = old_column(column);
             check_size("a default", old.map_or(0, default_bytes), default_bytes(column), MAX_DEFAULT_BYTES)?;

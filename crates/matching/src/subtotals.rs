@@ -19,7 +19,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Case, Expr, ExprSchemable, cast, lit, when};
 use silt_rollup::{is_plain, sum_type};
 use silt_sql::functions::numeric::{NUMERIC_DIV, NUMERIC_MUL};
-use silt_sql::functions::sum::EXACT_SUM;
+use silt_sql::functions::sum::{EXACT_SUM, MOST_AVERAGED_DIGITS};
 use silt_sql::plan_walk::Walk;
 use silt_sql::types::NUMERIC;
 
@@ -172,6 +172,13 @@ impl NeededSubtotals<'_> {
             ("sum", false, Some(total)) => {
                 let sum = self.sum_of(Additive::Sum(total), &argument);
                 if *ty == DataType::Int32 { sum.map(|sum| cast(sum, DataType::Int64)) } else { sum }
+            }
+            // Their total may have more digits than a sum can, so it is taken as a plain `NUMERIC`.
+            ("avg", false, Some(total)) if matches!(*ty, DataType::Decimal128(digits, _) if digits > MOST_AVERAGED_DIGITS) =>
+            {
+                let total = self.total(&Additive::Sum(total), &argument);
+                let sum = total.map(|total| EXACT_SUM.call(vec![NUMERIC_MUL.call(vec![total, lit(1_i64)])]));
+                sum.zip(self.sum_of(Additive::Count, &argument)).map(|(sum, count)| NUMERIC_DIV.call(vec![sum, count]))
             }
             ("avg", false, Some(total)) => {
                 let parts = [Additive::Sum(total), Additive::Count].map(|part| self.sum_of(part, &argument));

@@ -55,23 +55,36 @@ pub fn rollups_of_view(
         return Ok(vec![define(&table, RollupShape { conditions: vec![lit(false)], ..Default::default() })?]);
     }
     let ways = scans_under(&inputs).into_iter().filter_map(|scan| table_of(scan).zip(TableRows::of(&inputs, scan)));
-    let mut ways = ways.peekable();
-    ways.peek().ok_or_else(|| cannot_keep(NOT_A_TABLE))?;
-    let (table, (rows, columns)) = ways
-        .find(|(_, (rows, _))| rows.steps.iter().all(|step| has_one_partner(step, table_of)))
-        .ok_or_else(|| cannot_keep("its table may be joined to others only by their whole primary keys"))?;
-    operands(&mut exprs).zip(columns).for_each(|(operand, column)| *operand = column);
-    let split = SplitAggregate::new(aggregate, rows, &exprs, None).map_err(cannot_keep)?;
-
-    let mut shapes: Vec<RollupShape> = Vec::new();
-    for branch in split.narrow_branches() {
-        let shape = shape_of(&split, &branch);
-        // The first has all the measures.
-        if !shapes.iter().any(|earlier| earlier.keys == shape.keys) {
-            shapes.push(shape);
+    let ways = ways.collect_vec();
+    ways.first().ok_or_else(|| cannot_keep(NOT_A_TABLE))?;
+    let keep = |(table, (rows, columns)): (Arc<Table>, (TableRows, Vec<Expr>))| {
+        let mut exprs = exprs.clone();
+        operands(&mut exprs).zip(columns).for_each(|(operand, column)| *operand = column);
+        let split = SplitAggregate::new(aggregate, rows, &exprs, None).map_err(cannot_keep)?;
+        let mut shapes: Vec<RollupShape> = Vec::new();
+        for branch in split.narrow_branches() {
+            let shape = shape_of(&split, &branch);
+            // The first has all the measures.
+            if !shapes.iter().any(|earlier| earlier.keys == shape.keys) {
+                shapes.push(shape);
+            }
         }
-    }
-    shapes.into_iter().map(|shape| define(&table, shape)).collect()
+        shapes.into_iter().map(|shape| define(&table, shape)).collect::<Result<Vec<_>>>()
+    };
+    let joins_by = |rows: &TableRows, keys| rows.steps.iter().all(|step| has_one_partner(step, table_of, keys));
+    let (certain, others): (Vec<_>, Vec<_>) =
+        ways.into_iter().partition(|(_, (rows, _))| joins_by(rows, Keys::Declared));
+    let possible = others.into_iter().filter(|(_, (rows, _))| joins_by(rows, Keys::YetToCome));
+    let kept = certain.into_iter().next().map(keep).or_else(|| possible.map(keep).find_or_first(Result::is_ok));
+    kept.unwrap_or_else(|| Err(cannot_keep("its table may be joined to others only by their whole primary keys")))
+}
+
+/// Keys only say which table is worth a rollup. No answer depends on them, and the choice is made again when they change.
+#[derive(Clone, Copy, PartialEq)]
+enum Keys {
+    Declared,
+    /// A table with no primary key may be joined by any columns, since a dump adds the keys after its views.
+    YetToCome,
 }
 
 fn unaliased(expr: Expr) -> Expr {
@@ -117,7 +130,7 @@ pub fn period_of(keys: &[Expr], schema: &DFSchema) -> Option<(usize, i64)> {
 }
 
 /// Whether the step is a filter, or finds at most one row of another table for each row.
-fn has_one_partner(step: &RowStep, table_of: TableOf<'_>) -> bool {
+fn has_one_partner(step: &RowStep, table_of: TableOf<'_>, keys: Keys) -> bool {
     let RowStep::Join { join, is_table_left } = step else { return true };
     let other = if *is_table_left { &join.right } else { &join.left };
     let is_found_by_key = |scan| {
@@ -128,8 +141,9 @@ fn has_one_partner(step: &RowStep, table_of: TableOf<'_>) -> bool {
         let joined = joined.iter().filter_map(|key| key.column_refs().into_iter().exactly_one().ok());
         let joined = joined.filter(|it| it.relation.is_none()).filter_map(|it| table.schema.column_named(&it.name));
         let joined = joined.map(|column| column.id).collect_vec();
-        let has_key = table.schema.key.iter().all(|id| joined.contains(id));
-        Some(has_key && rows.steps.iter().all(|step| has_one_partner(step, table_of)))
+        let has_key = table.schema.key.iter().all(|id| joined.contains(id))
+            || keys == Keys::YetToCome && table.schema.has_hidden_key() && !joined.is_empty();
+        Some(has_key && rows.steps.iter().all(|step| has_one_partner(step, table_of, keys)))
     };
     scans_under(other).into_iter().any(|scan| is_found_by_key(scan) == Some(true))
 }

@@ -204,7 +204,12 @@ impl Table {
 
     /// The name by which SQL knows a column's sequence.
     pub fn sequence_name(&self, column: &Column) -> RelationName {
-        RelationName::new(self.name.schema(), format!("{}_{}_seq", self.name.name(), column.name))
+        let name = column.sequence_name.clone().unwrap_or_else(|| self.usual_sequence_name(column));
+        RelationName::new(self.name.schema(), name)
+    }
+
+    pub fn usual_sequence_name(&self, column: &Column) -> String {
+        format!("{}_{}_seq", self.name.name(), column.name)
     }
 
     pub fn tablet_of(&self, hash: KeyHash) -> TabletId {

@@ -72,6 +72,16 @@ pub enum Alteration {
         name: String,
         to: ColumnType,
     },
+    /// Sets [`Column::written_default`], which each `SetDefault` clears. Since data version 17.
+    SpellDefault {
+        name: String,
+        sql: String,
+    },
+    /// Sets [`Column::sequence_name`]. Since data version 17.
+    NameSequence {
+        name: String,
+        to: Option<String>,
+    },
 }
 
 /// `is_meant` says whether an id that the sender gave names the table that is being altered.
@@ -132,6 +142,15 @@ pub(super) fn alter_column(
         Alteration::SetDefault { name, default } => {
             let index = find(schema, name)?;
             schema.columns[index].default = default.clone();
+            schema.columns[index].written_default = None;
+        }
+        Alteration::SpellDefault { name, sql } => {
+            let index = find(schema, name)?;
+            schema.columns[index].written_default = Some(sql.clone());
+        }
+        Alteration::NameSequence { name, to } => {
+            let index = find(schema, name)?;
+            schema.columns[index].sequence_name.clone_from(to);
         }
         Alteration::DropNotNull { name } => {
             let index = find(schema, name)?;

@@ -41,6 +41,9 @@ use super::sliding::FloatFrame;
 use crate::error::to_datafusion;
 use crate::types::{BaseType, NUMERIC, PgType};
 
+/// A trillion decimals of up to this many digits cannot overflow a sum.
+pub const MOST_AVERAGED_DIGITS: u8 = 26;
+
 pub static EXACT_SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Exact::udaf(false, sum_udaf()));
 
 pub(super) fn all() -> [Arc<AggregateUDF>; 2] {

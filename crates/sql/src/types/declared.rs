@@ -76,10 +76,41 @@ pub fn limit_precision(ty: &mut DataType) -> Result<()> {
     Ok(())
 }
 
+/// The spelling that the parser knows, for a name in quotes or an array's name in the catalog, such as `"int4"` or `_int4`.
+pub fn usual_spelling(ty: &DataType) -> Option<DataType> {
+    use DataType::*;
+    let Custom(path, modifiers) = ty else { return None };
+    let name = path.0.last()?.as_ident().filter(|_| modifiers.is_empty())?;
+    let item = name.value.strip_prefix('_');
+    let usual = match item.or(name.quote_style.map(|_| &*name.value))? {
+        "bool" => Boolean,
+        "int2" => SmallInt(None),
+        "int4" => Int(None),
+        "int8" => BigInt(None),
+        "float4" => Real,
+        "float8" => DoublePrecision,
+        "numeric" => Numeric(ExactNumberInfo::None),
+        "text" => Text,
+        "varchar" => Varchar(None),
+        "bytea" => Bytea,
+        "uuid" => Uuid,
+        "date" => Date,
+        "time" => Time(None, TimezoneInfo::None),
+        "timestamp" => Timestamp(None, TimezoneInfo::None),
+        "timestamptz" => Timestamp(None, TimezoneInfo::Tz),
+        "interval" => Interval { fields: None, precision: None },
+        "json" => JSON,
+        "jsonb" => JSONB,
+        _ => return None,
+    };
+    Some(if item.is_some() { Array(ArrayElemTypeDef::SquareBracket(usual.into(), None)) } else { usual })
+}
+
 /// The type of a column that is declared with this name.
 pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
     use DataType::*;
     match ty {
+        _ if let Some(usual) = usual_spelling(ty) => declared_type(&usual),
         Timestamp(Some(_), zone) => column_type(&Timestamp(None, *zone)),
         Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Ok(ColumnType::Time),
         Interval { fields: None | Some(IntervalFields::DayToSecond), .. } => Ok(ColumnType::Interval),

@@ -22,10 +22,10 @@ use silt_txn::workspace::Workspace;
 
 use super::check::CheckChanges;
 use super::constraints::{DeclaredConstraints, no_such_constraint, second_key};
-use super::identity;
 use super::rekey::Rekeying;
 use super::sequence::take_as_default;
-use super::table::{column_name, define_column, define_default};
+use super::table::{column_name, define_column, define_default, written_default};
+use super::{identity, sequence_names};
 
 /// What an `ALTER TABLE` comes to, in the order in which it is done.
 pub(super) struct AlterPlan {
@@ -191,17 +191,29 @@ impl AlterPlanner<'_> {
             }
             SetDefault { value } => {
                 let default = match take_as_default(self.workspace, &table, column, value, self.bindings).await? {
-                    Some(sequence) => sequence,
+                    Some((sequence, named)) => {
+                        self.alterations.push(sequence_names::naming(&table, column, Some(named.name())));
+                        sequence
+                    }
                     None => define_default(self.workspace, &table.name, column, value, self.bindings).await?,
                 };
+                let written = written_default(&default, value, column.ty);
                 if new_type.is_none() {
-                    Alteration::SetDefault { name, default }
-                } else {
-                    self.retyped_defaults.push(Alteration::SetDefault { name: name.clone(), default });
-                    Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) }
+                    self.alterations.extend(setting_default(&name, default, written));
+                    return Ok(());
                 }
+                self.retyped_defaults.extend(setting_default(&name, default, written));
+                Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) }
             }
-            DropDefault => Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) },
+            DropDefault => {
+                if self.workspace.catalog().await?.owns_sequence(column) {
+                    let to = Some(table.sequence_name(column).name().to_owned());
+                    self.alterations.push(Alteration::NameSequence { name: name.clone(), to });
+                }
+                let dropping = Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) };
+                self.retyped_defaults.extend(new_type.map(|_| dropping.clone()));
+                dropping
+            }
             DropNotNull => Alteration::DropNotNull { name },
             SetDataType { data_type, using, .. } if using.as_ref().is_none_or(|it| is_just(it, &name, data_type)) => {
                 let to = declared_type(data_type)?;
@@ -220,11 +232,14 @@ impl AlterPlanner<'_> {
                     && (to == to.item()) == (column.ty == column.ty.item())
                     && (is_rekeyed || !column.ty.widens_to(to))
                 {
+                    self.retyped_defaults.extend(self.default_as(column, to).into_iter().flatten());
                     self.retyped.push((name, to));
                     return Ok(());
                 }
                 self.alterations.push(Alteration::WidenColumn { name: name.clone(), to });
-                if let (ColumnType::Real, ColumnType::Double, ColumnDefault::Constant(Value::Float(real))) =
+                if let Some(alterations) = self.default_as(column, to) {
+                    self.alterations.extend(alterations);
+                } else if let (ColumnType::Real, ColumnType::Double, ColumnDefault::Constant(Value::Float(real))) =
                     (column.ty, to, &column.default)
                 {
                     // Its shortest digits are what was written, as far as a `REAL` can tell.
@@ -243,12 +258,20 @@ impl AlterPlanner<'_> {
                 let options = sequence_options.as_deref().unwrap_or_default();
                 let sequence =
                     identity::define_sequence(self.workspace, column.ty, identity::kind_of(generated), options)?;
+                self.alterations.push(sequence_names::naming(&table, column, identity::name_among(options)));
                 Alteration::SetDefault { name, default: ColumnDefault::Sequence(sequence) }
             }
             _ => return Err(unsupported(format_args!("ALTER COLUMN {name} {operation}"))),
         };
         self.alterations.push(alteration);
         Ok(())
+    }
+
+    /// Reads a default again as it was written, for its column's new type. Without that, its value is converted like the rows'.
+    fn default_as(&self, column: &Column, to: ColumnType) -> Option<Vec<Alteration>> {
+        let sql = column.written_default.as_ref().filter(|_| !matches!(to.item(), ColumnType::Char { .. }))?;
+        let value = self.bindings.literal(&stored::expression(sql).ok()?, to).ok()??;
+        Some(setting_default(&column.name, ColumnDefault::Constant(value), Some(sql.clone())))
     }
 
     fn check_may_become_identity(&self, column: &Column) -> Result<()> {
@@ -326,6 +349,11 @@ impl AlterPlanner<'_> {
         let checks = CheckChanges { added: self.constraints.checks, validated: self.validated };
         Ok(AlterPlan { ddl, not_null: self.not_null, rekeying, checks })
     }
+}
+
+fn setting_default(column: &str, default: ColumnDefault, written: Option<String>) -> Vec<Alteration> {
+    let spelling = written.map(|sql| Alteration::SpellDefault { name: column.to_owned(), sql });
+    [Alteration::SetDefault { name: column.to_owned(), default }].into_iter().chain(spelling).collect()
 }
 
 /// Whether a `USING` says no more than the change of type does.

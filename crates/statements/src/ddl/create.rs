@@ -22,7 +22,7 @@ use silt_txn::workspace::Workspace;
 
 use super::check::add_checks;
 use super::constraints::DeclaredCheck;
-use super::{Defined, already_exists, apply, constraints, table, temporary};
+use super::{Defined, already_exists, apply, constraints, sequence_names, table, temporary};
 
 pub(super) async fn create_table(
     workspace: &mut Workspace,
@@ -53,6 +53,7 @@ pub(super) async fn create_table(
     originals.iter().for_each(|original| original.copy_details(&catalog, workspace.private_sequences(), &mut ddl));
     let notice = constraints::notice(&ddl);
     apply(workspace, ddl, &[], bindings).await?;
+    sequence_names::tell_apart(workspace, &name).await?;
     for original in &originals {
         checks.extend(original.checks(&catalog)?);
         original.copy_comments(workspace, &name).await?;
@@ -170,6 +171,7 @@ impl Original {
             let is_identity = old.sequence().is_some_and(|sequence| sequence.kind != SequenceKind::Serial);
             if self.includes(if is_identity { "identity" } else { "defaults" }) {
                 column.default = old.default.clone();
+                column.written_default.clone_from(&old.written_default);
             }
             // As in PostgreSQL, the copy of an identity column starts again, and that of a `SERIAL` shares its sequence.
             if let ColumnDefault::Sequence(sequence) = &mut column.default

@@ -1,6 +1,6 @@
 //! Declaring `SERIAL` and identity columns, and restarting their numbering.
 
-use datafusion::sql::sqlparser::ast::{DataType, Expr, GeneratedAs, SequenceOptions};
+use datafusion::sql::sqlparser::ast::{DataType, Expr, GeneratedAs, SequenceOptions, Value, ValueWithSpan};
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnType, Error, Result, Sequence, SequenceId, SequenceKind};
@@ -22,6 +22,14 @@ pub(super) fn serial_type(ty: &DataType) -> Option<ColumnType> {
 
 pub(super) fn kind_of(generated: &GeneratedAs) -> SequenceKind {
     if *generated == GeneratedAs::ByDefault { SequenceKind::ByDefault } else { SequenceKind::Always }
+}
+
+/// The parser gives `SEQUENCE NAME` the form of a `CACHE` whose number is long, and has the name for its digits.
+pub(super) fn name_among(options: &[SequenceOptions]) -> Option<&str> {
+    options.iter().find_map(|option| match option {
+        SequenceOptions::Cache(Expr::Value(ValueWithSpan { value: Value::Number(name, true), .. })) => Some(&**name),
+        _ => None,
+    })
 }
 
 /// A new sequence for a column of this type. `CACHE` is only advice, and each node chooses how much to reserve.

@@ -17,6 +17,7 @@ pub(crate) mod past_view;
 mod rekey;
 mod reshaping;
 pub(crate) mod sequence;
+mod sequence_names;
 mod snapshot;
 mod source;
 mod table;
@@ -152,6 +153,7 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
     }
     if let Some((before, changes)) = checks {
         Box::pin(check::alter_checks(workspace, before, changes, bindings)).await?;
+        sequence_names::tell_apart(workspace, &before.name).await?;
     }
     Ok(Defined::noting(verb, notice))
 }

@@ -262,7 +262,11 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                     Ddl::Access(AccessDdl::SetOwner { relation: name.clone(), owner: role_name(owner)? })
                 }
             };
+            let new_name = if let Ddl::Naming(NamingDdl::Rename { to, .. }) = &ddl { Some(to.clone()) } else { None };
             workspace.push_ddl(ddl).await?;
+            if let Some(name) = new_name {
+                super::sequence_names::tell_apart(workspace, &name).await?;
+            }
             verb
         }
         NamingRequest::Comment { subject, comment } => {

@@ -28,7 +28,7 @@ use silt_txn::workspace::Workspace;
 use silt_txn::write_set::WriteStep;
 
 use super::tokens::Tokens;
-use super::{Defined, already_exists, identity};
+use super::{Defined, already_exists, identity, sequence_names};
 
 /// A node that is lost in the middle of a statement leaves its snapshot for no longer than this.
 const HELD_FOR: Duration = Duration::from_secs(3600);
@@ -174,7 +174,7 @@ impl PastStatement<'_> {
         let past = Past::new(role, origin.catalog(), self.now.clone());
         self.authorize_read(&past, &table).await?;
         let table = past.visible_part(&table)?;
-        self.create(&name, origin.catalog(), &table).await?;
+        self.create(&name, origin.catalog(), &table, false).await?;
         self.adopt(origin, &table, name, AdoptionKind::Clone, None).await.map(|()| notice)
     }
 
@@ -290,7 +290,7 @@ impl PastStatement<'_> {
         let notice = doubt.filter(|_| !acl.grants.is_empty());
         let notice = notice.map(|why| format!("\"{name}\" has none of its grants, because {why}"));
         acl.grants.retain(|_, _| doubt.is_none());
-        self.create(&name, origin.catalog(), &table).await?;
+        self.create(&name, origin.catalog(), &table, true).await?;
         self.adopt(origin, &table, name, kind, Some(acl)).await.map(|()| notice)
     }
 
@@ -368,9 +368,10 @@ impl PastStatement<'_> {
     }
 
     /// Creates an empty table like one of `then`. Each column's numbering goes on from where it was.
-    async fn create(&mut self, name: &RelationName, then: &Catalog, table: &Table) -> Result<()> {
+    async fn create(&mut self, name: &RelationName, then: &Catalog, table: &Table, keeps_names: bool) -> Result<()> {
         let mut schema = Schema::clone(&table.schema);
         for column in &mut schema.columns {
+            column.sequence_name.take_if(|_| !keeps_names);
             let lent = then.lender_of(column).and_then(|(lender, lent)| next_value(lender, lent));
             if let Some((&old, next)) = column.sequence().zip(lent.or(next_value(table, column))) {
                 let id = SequenceId(self.loader.context.host.random.next_u64());
@@ -383,6 +384,7 @@ impl PastStatement<'_> {
                 });
             }
         }
+        sequence_names::choose_for(&self.now, &Table { name: name.clone(), ..table.clone() }, &mut schema);
         self.workspace.push_ddl(self.creation(name, schema, true)).await.map(drop)
     }
 
@@ -423,7 +425,14 @@ fn next_value(table: &Table, column: &Column) -> Option<i128> {
 fn takes_rows_of(new: &Schema, old: &Schema) -> bool {
     let fits = |(new, old): (&Column, &Column)| {
         (new.nullable || !old.nullable)
-            && *new == Column { nullable: new.nullable, default: new.default.clone(), ..old.clone() }
+            && *new
+                == Column {
+                    nullable: new.nullable,
+                    default: new.default.clone(),
+                    written_default: new.written_default.clone(),
+                    sequence_name: new.sequence_name.clone(),
+                    ..old.clone()
+                }
     };
     // The files may hold a dropped column, whose id the table must never give again.
     new.next_column >= old.next_column

@@ -4,11 +4,11 @@
 //!
 //! ```sql
 //! CREATE SEQUENCE t_id_seq AS integer START WITH 1;            -- it waits in its schema, and gives no values
-//! ALTER SEQUENCE t_id_seq OWNED BY t.id;                       -- this only checks that the column could take it
+//! ALTER SEQUENCE t_id_seq OWNED BY t.id;                       -- the column takes its name
 //! ALTER TABLE t ALTER id SET DEFAULT nextval('t_id_seq');      -- it becomes part of the column
 //! ```
 //!
-//! A column's sequence is always named after the column, so one with any other name is refused.
+//! A column can take only a sequence that is named after it, or that it owns.
 
 use datafusion::sql::sqlparser::ast::{self, Expr, SequenceOptions};
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -24,7 +24,7 @@ use silt_txn::values::syntax::{self, refuse};
 use silt_txn::workspace::Workspace;
 
 use super::tokens::Tokens;
-use super::{Defined, already_exists, does_not_exist, identity};
+use super::{Defined, already_exists, does_not_exist, identity, sequence_names};
 
 pub(super) enum SequenceRequest {
     Create { name: WrittenName, if_not_exists: bool, ty: ColumnType, options: Vec<SequenceOptions> },
@@ -152,6 +152,9 @@ pub(super) async fn perform(
                             format!("cannot drop sequence {written}, because {}.{} uses it", table.name, column.name);
                         return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
                     }
+                    None if let Some(ddl) = forgetting(&catalog, written, bindings)? => {
+                        workspace.push_ddl(ddl).await?;
+                    }
                     None if if_exists => {
                         workspace.rely_on_absence(&catalog, written)?;
                         notice = Some(does_not_exist(written));
@@ -162,6 +165,11 @@ pub(super) async fn perform(
             Ok(Defined::noting("DROP SEQUENCE", notice))
         }
     }
+}
+
+fn forgetting(catalog: &Catalog, written: &WrittenName, bindings: &Bindings) -> Result<Option<Ddl>> {
+    let schemas = bindings.settings.search_path.searched(catalog, bindings.settings.role, written)?;
+    Ok(schemas.into_iter().find_map(|it| sequence_names::forgetting(catalog, &RelationName::new(it, &written.name))))
 }
 
 pub(super) async fn alter(
@@ -175,7 +183,16 @@ pub(super) async fn alter(
         (SequenceChange::OwnedBy(table, column), _) => {
             let table = syntax::table(&catalog, &bindings.existing(&catalog, &table)?)?;
             catalog.access.check_owner(workspace.role(), &Object::Relation(table.name.clone()))?;
-            return check_named_after(&found, &table, &table.schema.columns[syntax::column(&table, &column)?]);
+            let column = &table.schema.columns[syntax::column(&table, &column)?];
+            match &found {
+                FoundSequence::Unused(name, _)
+                    if name.schema() == table.name.schema() && column.sequence().is_none() =>
+                {
+                    let alterations = vec![sequence_names::naming(&table, column, Some(name.name()))];
+                    Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }
+                }
+                _ => return check_named_after(&found, &table, column),
+            }
         }
         (SequenceChange::Owner(owner), FoundSequence::Unused(name, sequence)) => {
             let owner = owner.unwrap_or(catalog.access.acting(workspace.role())?.name.clone());
@@ -194,21 +211,23 @@ pub(super) async fn alter(
     workspace.push_ddl(ddl).await.map(drop)
 }
 
-/// Gives a column the sequence that its new default names, if that default is a call of `nextval`.
+/// Gives a column the sequence that its new default names, if that default is a call of `nextval`. Returns its name too.
 pub(super) async fn take_as_default(
     workspace: &mut Workspace,
     table: &Table,
     column: &Column,
     default: &Expr,
     bindings: &Bindings,
-) -> Result<Option<ColumnDefault>> {
+) -> Result<Option<(ColumnDefault, RelationName)>> {
     let Some(text) = argument_of_nextval(default) else { return Ok(None) };
     let catalog = workspace.catalog().await?;
     let found = named_by(&catalog, &text, bindings)?;
     check_named_after(&found, table, column)?;
-    let FoundSequence::Unused(name, &sequence) = found else { return Ok(Some(column.default.clone())) };
-    workspace.push_ddl(Ddl::Sequence(SequenceDdl::Remove { name, id: sequence.id })).await?;
-    Ok(Some(ColumnDefault::Sequence(fitted(sequence, column)?)))
+    let FoundSequence::Unused(name, &sequence) = found else {
+        return Ok(Some((column.default.clone(), table.sequence_name(column))));
+    };
+    workspace.push_ddl(Ddl::Sequence(SequenceDdl::Remove { name: name.clone(), id: sequence.id })).await?;
+    Ok(Some((ColumnDefault::Sequence(fitted(sequence, column)?), name)))
 }
 
 /// The default of a new column that shares the sequence of another, if it is a call of `nextval`. A dump has this for a table
@@ -254,8 +273,9 @@ fn fitted(sequence: Sequence, column: &Column) -> Result<Sequence> {
 
 fn check_named_after(found: &FoundSequence<'_>, table: &Table, column: &Column) -> Result<()> {
     let wanted = table.sequence_name(column);
+    let usual = RelationName::new(table.name.schema(), table.usual_sequence_name(column));
     match found {
-        FoundSequence::Unused(name, _) if *name == wanted => Ok(()),
+        FoundSequence::Unused(name, _) if *name == wanted || *name == usual => Ok(()),
         FoundSequence::OfColumn(user, used) if (user.id, used.id) == (table.id, column.id) => Ok(()),
         _ => Err(Error::unsupported(format!(
             "{}.{} can use only a sequence of its own, named {wanted}",

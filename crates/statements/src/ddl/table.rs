@@ -15,6 +15,7 @@ use silt_log::Ddl;
 use silt_sql::types::declared::{declared_type, second_digits};
 use silt_sql::walk::{walk, walk_expressions};
 use silt_txn::defaults::draw_defaults;
+use silt_txn::values::assign::is_number;
 use silt_txn::values::literal::{self, Bindings};
 use silt_txn::values::rows::DELETED;
 use silt_txn::values::stored;
@@ -112,16 +113,19 @@ pub(super) async fn define_column(
             ColumnOption::Null => is_declared_null = true,
             ColumnOption::NotNull => column.nullable = false,
             ColumnOption::Default(expr) => {
-                defaults.push(match shared_default(workspace, &column, expr, bindings).await? {
+                let default = match shared_default(workspace, &column, expr, bindings).await? {
                     Some(shared) => shared,
                     None => define_default(workspace, table, &column, expr, bindings).await?,
-                })
+                };
+                column.written_default = written_default(&default, expr, ty);
+                defaults.push(default);
             }
             ColumnOption::Generated {
                 generated_as, sequence_options: Some(options), generation_expr: None, ..
             } => {
                 let sequence = identity::define_sequence(workspace, ty, identity::kind_of(generated_as), options);
                 defaults.push(ColumnDefault::Sequence(sequence.map_err(located)?));
+                column.sequence_name = identity::name_among(options).map(str::to_owned);
             }
             // These order text by its bytes, as Silt always does.
             ColumnOption::Collation(name)
@@ -179,6 +183,18 @@ pub(super) async fn define_default(
     let column = Column { default: stored::default(expr)?, ..column.clone() };
     draw_defaults(workspace, &column, 1, bindings).await.map_err(located)?;
     Ok(column.default)
+}
+
+/// The [SQL to keep](Column::written_default) beside a default that `expr` has given.
+pub(super) fn written_default(default: &ColumnDefault, expr: &Expr, ty: ColumnType) -> Option<String> {
+    const MAX_BYTES: usize = 1024;
+    let is_constant = matches!(default, ColumnDefault::Constant(value) if *value != Value::Null);
+    let may_differ = is_number(ty.item()) || matches!(ty.item(), ColumnType::Varchar { max_chars: Some(_) });
+    let sql = (is_constant && may_differ).then(|| stored::text_of(expr.clone()).ok())??;
+    // A quoted literal has become a value of the column's type, though not of its size.
+    let has_size = matches!(ty.item(), ColumnType::Numeric { .. } | ColumnType::Varchar { .. });
+    let sql = if sql.ends_with('\'') && !has_size { format!("CAST({sql} AS {ty})") } else { sql };
+    (sql.len() <= MAX_BYTES).then_some(sql)
 }
 
 fn is_padded(ty: ColumnType) -> bool {

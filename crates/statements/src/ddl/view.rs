@@ -196,7 +196,7 @@ async fn check_replacement(
 ) -> Result<Option<usize>> {
     let catalog = workspace.catalog().await?;
     let Some(view) = catalog.view_named(name) else { return Ok(None) };
-    let is_of_old_rules = has_old_rules(view);
+    let (is_of_old_rules, is_placeholder) = (has_old_rules(view), is_placeholder(view));
     let old = match columns_of(workspace, name, &bindings.able_to_describe(name)).await {
         // Replacing it is the way to mend it.
         Err(Error { kind: ErrorKind::Invalid(_), .. }) => {
@@ -210,16 +210,34 @@ async fn check_replacement(
     let is_narrowed = |old: &ResultColumn, new: &ResultColumn| {
         is_of_old_rules && [old.ty, new.ty] == [ColumnType::BigInt, ColumnType::Int].map(PgType::from)
     };
+    // The placeholder has the types of the server that was dumped. To keep it would leave a view that answers with nulls.
+    let is_retyped = is_placeholder && old.iter().zip(columns).any(|(old, new)| old.ty.oid() != new.ty.oid());
+    if is_retyped {
+        check_blind_change(workspace, name, name).await?;
+    }
     let is_kept = |at: usize| {
         let old = &old[at];
-        columns
-            .get(at)
-            .is_some_and(|new| new.name == old.name && (new.ty.oid() == old.ty.oid() || is_narrowed(old, new)))
+        columns.get(at).is_some_and(|new| {
+            new.name == old.name && (new.ty.oid() == old.ty.oid() || is_narrowed(old, new) || is_retyped)
+        })
     };
     (0..old.len()).find(|&at| !is_kept(at)).map_or(Ok(Some(old.len())), |at| {
         let message = format!("view \"{name}\" must keep the name, type and place of column \"{}\"", old[at].name);
         Err(Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message))
     })
+}
+
+/// Whether it is the `SELECT NULL::type AS name, …` that a dump puts in the place of a view until the keys that it needs exist.
+fn is_placeholder(view: &View) -> bool {
+    let is_null = |item: &ast::SelectItem| match item {
+        ast::SelectItem::ExprWithAlias { expr, .. } => {
+            let value = if let Expr::Collate { expr, .. } = expr { expr } else { expr };
+            matches!(value, Expr::Cast { expr, .. } if **expr == Expr::value(ast::Value::Null))
+        }
+        _ => false,
+    };
+    let has_only_nulls = |select: &ast::Select| select.from.is_empty() && select.projection.iter().all(is_null);
+    stored::query_of(view).is_ok_and(|query| query.body.as_select().is_some_and(has_only_nulls))
 }
 
 /// Whether its text would mean something else in a new view, as `mod(a, 2)` does, which was a `BIGINT` in data version 12.

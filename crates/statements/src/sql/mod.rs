@@ -266,11 +266,7 @@ impl SqlWriter {
                 }
                 Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
                 Statement::Update(_) | Statement::Delete(_) => {
-                    let request = UpdateRequest::read(&catalog, statement, with, &bindings)?;
-                    let earlier = vec![request.query(request.key_fields())?];
-                    let mut places = ParameterPlaces { earlier, ..Default::default() };
-                    request.add_places(&mut places)?;
-                    places
+                    UpdateRequest::read(&catalog, statement, with, &bindings)?.places()?
                 }
                 statement => {
                     ParameterPlaces { queries: Vec::from_iter(ddl::query_in(statement)), ..Default::default() }
@@ -327,6 +323,11 @@ fn perform<'a>(
             bindings.settings.search_path.find(&catalog, workspace.role(), written).ok()?
         })?;
         let (with, statement) = split_with(statement);
+        let typed = match statement {
+            Statement::Update(_) => request::with_fractions(workspace, &catalog, statement, with, bindings).await?,
+            _ => None,
+        };
+        let bindings = typed.as_ref().unwrap_or(bindings);
         let sharing = shared_with::may_read_again(with, statement)
             .then(|| Bindings { statement: Arc::new(StatementValues::with_common_tables()), ..bindings.clone() });
         let bindings = sharing.as_ref().unwrap_or(bindings);

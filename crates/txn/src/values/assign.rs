@@ -103,6 +103,17 @@ pub fn value<'a>(
                 _ => return Err(mismatch(from, to)),
             }
         }
+        (Datum::Bytes(_), Array(_), _)
+            if is_text(to) && matches!(from.item(), Char { .. }) && from.item() != ColumnType::BPCHAR =>
+        {
+            let padded = ColumnType::BPCHAR.array();
+            let array = value(from, datum, padded, zone, &mut Vec::new())?.to_value();
+            scratch.clear();
+            if let Datum::Bytes(text) = value(padded, array.as_datum(), to, zone, &mut Vec::new())? {
+                scratch.extend_from_slice(text);
+            }
+            Datum::Bytes(scratch)
+        }
         _ if is_text(to) => {
             let array = Vector::constant(from.class(), datum, 1).to_arrow(from)?;
             let spelled = Vector::from_arrow(&types::convert(&array, PgType::TEXT, zone)?)?;

@@ -104,11 +104,16 @@ impl ExportUploads {
                 if kept.await.is_ok() {
                     return;
                 }
-                // A load must not take the parts that are left while the others are being deleted.
+                // The claim tells others what is going on. Without it, the parts' names still show a load that some have gone.
                 match self.claim_again(&claim).await {
                     Ok(may_be_own) if may_be_own || released.is_err() => self.made.insert(0, claim),
                     Ok(_) => {}
-                    Err(error) => return tracing::warn!(%error, "cannot delete the objects of a COPY that failed"),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot claim the folder of a COPY that failed");
+                        if released.is_err() {
+                            self.made.insert(0, claim);
+                        }
+                    }
                 }
             }
             failed => {
