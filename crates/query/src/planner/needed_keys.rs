@@ -4,6 +4,7 @@
 //! a key may be listed that it could do without.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
@@ -14,6 +15,7 @@ use silt_core::names::WrittenName;
 use silt_core::{ColumnId, RelationName};
 use silt_sql::walk::{Tree, walk_mut};
 
+use super::dialect::collectors::are_alike;
 use super::dialect::{key_groups, row_in};
 use super::query_of;
 use super::tree::columns::NameLookup;
@@ -92,7 +94,7 @@ fn blank(part: &mut impl Tree, keys: &[Expr]) {
         type Break = ();
 
         fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-            if self.0.contains(expr) {
+            if self.0.iter().any(|key| discriminant(key) == discriminant(expr) && are_alike(key, expr)) {
                 *expr = number(0);
             }
             ControlFlow::Continue(())

@@ -99,6 +99,16 @@ fn operand_types<'a>(expr: &'a Expr, schema: &DFSchema) -> Vec<(&'a Expr, PgType
     }
 }
 
+/// The parameters among the constants of an `IN` list, if those make them floats or times. DataFusion goes by the subject alone.
+pub(super) fn among_constants<'a>(expr: &'a Expr, node: &LogicalPlan) -> Vec<(&'a str, PgType)> {
+    let Expr::InList(within) = expr else { return Vec::new() };
+    let peers = within.list.iter().filter(|item| !item.any_column_refs()).chain([&*within.expr]);
+    let mut found = as_peers(peers, &merge_schema(&node.inputs()));
+    found.retain(|(_, ty)| within.expr.any_column_refs() && (ty.arrow().is_floating() || ty.arrow().is_temporal()));
+    let named = |(value, ty): (&'a Expr, _)| if let Expr::Placeholder(it) = value { Some((&*it.id, ty)) } else { None };
+    found.into_iter().filter_map(named).collect()
+}
+
 /// The parameters among values that must have one type, each with that type.
 fn as_peers<'a>(values: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) -> Vec<(&'a Expr, PgType)> {
     let (parameters, mut others): (Vec<_>, Vec<_>) = values.into_iter().partition(|it| parameter_in(it).is_some());
@@ -110,7 +120,8 @@ fn as_peers<'a>(values: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) -
 pub(super) fn common_type(types: impl Iterator<Item = DataType>) -> Option<PgType> {
     let known = Vec::from_iter(types.filter(|ty| !ty.is_null()));
     // DataFusion would choose a decimal for one and a float, and nothing for a plain `NUMERIC` and another number.
-    let widest = [DataType::Float64, NUMERIC].into_iter().find(|ty| known.contains(ty));
+    let times = [ColumnType::TimestampTz, ColumnType::Timestamp].map(silt_part::arrow_type);
+    let widest = [DataType::Float64, DataType::Float32, NUMERIC].into_iter().chain(times).find(|ty| known.contains(ty));
     sendable(&widest.or_else(|| type_union_resolution(&known))?)
 }
 

@@ -370,6 +370,9 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
     let plan = relations.plan(query)?;
     super::checks::allow::check(&plan)?;
     let mut note = |node: &LogicalPlan, expr: &logical::Expr| {
+        for (name, ty) in super::parameter_peers::among_constants(expr, node) {
+            index_in(name).and_then(|index| types.get_mut(index)).map(|known| known.get_or_insert(ty));
+        }
         let logical::Expr::Placeholder(placeholder) = expr else { return };
         let Some(index) = index_in(&placeholder.id).filter(|&index| index < types.len()) else { return };
         let counts_rows = matches!(node, LogicalPlan::Limit(_)).then_some(&ArrowType::Int64);

@@ -29,8 +29,11 @@ pub(super) fn view_definition(view: &View, context: &NameContext, parser: Stored
 fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> String {
     let mut misleading = view.bindings();
     misleading.retain(|written, meant| context.find(written).as_ref() != Some(meant));
+    let unquoted = view.query.replace('"', "").to_lowercase();
+    let follows_schema = |written: &WrittenName| unquoted.contains(&format!(".{}.", written.name.to_lowercase()));
+    let may_have_old_schema = view.bindings().keys().any(|written| written.schema.is_none() && follows_schema(written));
     // The parser also respells the `(t.*)` of an older view.
-    if misleading.is_empty() && !view.query.contains(".*)") {
+    if misleading.is_empty() && !may_have_old_schema && !view.query.contains(".*)") {
         return view.query.clone();
     }
     let parse = |sql: &str, bindings| match parser(sql, &bindings)? {
@@ -39,7 +42,8 @@ fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> Strin
     };
     let printed = parse(&view.query, view.bindings()).and_then(|mut query| {
         visit_regclass_names(&mut query, |written| misleading.get(&written).cloned());
-        let _ = walk_mut(&mut query, &mut PresentNames { misleading, with_clauses: Vec::new() });
+        let _ =
+            walk_mut(&mut query, &mut PresentNames { misleading, bindings: view.bindings(), with_clauses: Vec::new() });
         print(query, |sql: &str| parse(sql, BTreeMap::new()))
     });
     printed.unwrap_or_else(|_| view.query.clone())
@@ -47,6 +51,7 @@ fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> Strin
 
 struct PresentNames {
     misleading: BTreeMap<WrittenName, RelationName>,
+    bindings: BTreeMap<WrittenName, RelationName>,
     /// One for each query that the walk is inside, outermost first.
     with_clauses: Vec<WithScope>,
 }
@@ -64,6 +69,14 @@ impl PresentNames {
         let mut hiding = self.with_clauses.iter().flat_map(|with| with.names.iter().take(with.defined));
         let is_hidden = written.schema.is_none() && hiding.any(|name| *name == written.name);
         self.misleading.get(&written).filter(|_| !is_hidden)
+    }
+
+    /// Whether a qualifier would no longer find its table. It may have a schema that `FROM` leaves out.
+    fn is_stale(&self, qualifier: &[Ident]) -> bool {
+        let Ok(written) = WrittenName::from_parts(&Vec::from_iter(qualifier.iter().map(name_of))) else { return false };
+        let bare = self.bindings.get(&WrittenName { schema: None, name: written.name.clone() });
+        self.meaning(qualifier).is_some()
+            || !self.bindings.contains_key(&written) && bare.is_some_and(|meant| WrittenName::from(meant) != written)
     }
 }
 
@@ -110,7 +123,7 @@ impl VisitorMut for PresentNames {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         if let Expr::CompoundIdentifier(path) = expr
             && path.len() > 2
-            && self.meaning(&path[..path.len() - 1]).is_some()
+            && self.is_stale(&path[..path.len() - 1])
         {
             path.drain(..path.len() - 2);
         }
@@ -122,7 +135,7 @@ impl VisitorMut for PresentNames {
         for item in &mut select.projection {
             if let ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(table), _) = item
                 && let parts = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident().cloned()))
-                && self.meaning(&parts).is_some()
+                && self.is_stale(&parts)
             {
                 table.0.drain(..parts.len() - 1);
             }

@@ -374,6 +374,12 @@ fn default_text(table: &Table, column: &Column, names: &NameContext) -> Option<S
             (sequence.kind == SequenceKind::Serial).then(|| format!("nextval({}::regclass)", literal(&name)))
         }
         ColumnDefault::Constant(silt_core::Value::Null) => None,
+        // A restored column must be able to give it its own scale again.
+        ColumnDefault::Constant(silt_core::Value::Decimal(_))
+            if let Some(digits) = column.written_default.as_ref().filter(|sql| sql.parse::<f64>().is_ok()) =>
+        {
+            Some(digits.clone())
+        }
         ColumnDefault::Constant(value) => {
             let value = Vector::constant(column.ty.class(), value.as_datum(), 1).to_arrow(column.ty).ok()?;
             let text = cast(&value, &arrow_type(ColumnType::Text), &TimeZone::utc()).ok()?;

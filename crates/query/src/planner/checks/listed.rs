@@ -104,6 +104,7 @@ fn check_type_name(ty: &ast::DataType) -> Result<()> {
         ast::DataType::Array(
             ast::ArrayElemTypeDef::SquareBracket(item, _) | ast::ArrayElemTypeDef::AngleBracket(item),
         ) => return check_type_name(item),
+        _ if let Some(usual) = silt_sql::types::declared::usual_spelling(ty) => return check_type_name(&usual),
         ast::DataType::Custom(name, _) => last_name(name),
         ast::DataType::Numeric(ast::ExactNumberInfo::PrecisionAndScale(_, ..0))
         | ast::DataType::Decimal(ast::ExactNumberInfo::PrecisionAndScale(_, ..0)) => {
@@ -207,7 +208,7 @@ pub(crate) fn check_common_type(types: &[DataType]) -> DataFusionResult<()> {
 }
 
 /// Whether an operator stays DataFusion's for these operands. It is an error if it is not listed for them.
-fn is_native(name: &str, operands: &[&Expr], schema: &DFSchema) -> DataFusionResult<bool> {
+pub(crate) fn is_native(name: &str, operands: &[&Expr], schema: &DFSchema) -> DataFusionResult<bool> {
     let function = LISTS.overloaded(Kind::Operator, name).ok_or_else(|| {
         to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {name}")))
     })?;

@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::ast::{self, CharacterLength, DataType, ExactNumberInfo, Expr, Value};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Numeric, Result};
-use silt_sql::types::declared::{MAX_NAME_BYTES, column_type, limit_precision};
+use silt_sql::types::declared::{MAX_NAME_BYTES, column_type, limit_precision, usual_spelling};
 
 use super::{containers, times};
 use crate::planner::numbers::decimal_digits;
@@ -42,6 +42,7 @@ fn wide_digits(ty: &DataType) -> Option<(u64, i64)> {
 /// and the parser knows them only by their bare names.
 pub(crate) fn normalise_type(ty: &mut DataType) -> Result<()> {
     match ty {
+        _ if let Some(usual) = usual_spelling(ty) => *ty = usual,
         // The size is no part of an array's type.
         DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, size)) => {
             *size = None;

@@ -10,6 +10,7 @@
 //!
 //! So does a table that is spelled in one way in `FROM`, and in another before a `*`. Any other query is left exactly as it is.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
@@ -17,6 +18,7 @@ use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor, TableWithJoins, Visitor, VisitorMut,
 };
+use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
@@ -48,14 +50,21 @@ pub(crate) fn parse_to_show(sql: &str, bindings: &BTreeMap<WrittenName, Relation
     keep_wildcards_closed(query);
     let census = NameCensus::of(query);
     let has_moved = |(written, meant): (&WrittenName, &RelationName)| {
-        written.name != meant.name() || written.schema.as_deref().is_some_and(|schema| schema != meant.schema())
+        let qualifiers = census.referred_to_with_schema.get(&written.name).into_iter().flatten();
+        let mut schemas = written.schema.iter().chain(qualifiers.filter(|_| written.schema.is_none()));
+        written.name != meant.name() || schemas.any(|schema| schema != meant.schema())
     };
     let mut contested = census.contested();
     contested.retain(|name| {
-        census.referred_to_with_schema.contains(name) && bindings.iter().any(|it| it.0.name == *name && has_moved(it))
+        census.referred_to_with_schema.contains_key(name)
+            && bindings.iter().any(|it| it.0.name == *name && has_moved(it))
     });
     let schema_of = |written: &WrittenName| Some(bindings.get(written)?.schema().to_owned());
-    give_numbered_aliases(query, contested, &schema_of, " #")?;
+    // A whole row goes by its table's name, which is therefore kept unless a column would be lost by that.
+    let mut aliased = query.clone();
+    if give_numbered_aliases(&mut aliased, contested, &schema_of, " #")? {
+        *query = aliased;
+    }
     Ok(statement)
 }
 
@@ -65,21 +74,29 @@ pub(super) fn give_aliases(
     contested: BTreeSet<String>,
     schema_of: &dyn Fn(&WrittenName) -> Option<String>,
 ) -> Result<()> {
-    give_numbered_aliases(query, contested, schema_of, BEFORE_NUMBER)
+    give_numbered_aliases(query, contested, schema_of, BEFORE_NUMBER).map(drop)
 }
 
+/// Says whether the tables' bare names would have clashed, or have found other tables.
 fn give_numbered_aliases(
     query: &mut ast::Query,
     contested: BTreeSet<String>,
     schema_of: &dyn Fn(&WrittenName) -> Option<String>,
     before_number: &'static str,
-) -> Result<()> {
+) -> Result<bool> {
     if contested.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
-    let mut aliasing =
-        Aliasing { contested, schema_of, before_number, scopes: Scopes::new(), queries: Vec::new(), aliases: 0 };
-    outcome(walk_mut(query, &mut aliasing))
+    let mut aliasing = Aliasing {
+        contested,
+        schema_of,
+        before_number,
+        scopes: Scopes::new(),
+        queries: Vec::new(),
+        aliases: 0,
+        is_needed: Cell::new(false),
+    };
+    outcome(walk_mut(query, &mut aliasing)).map(|()| aliasing.is_needed.get())
 }
 
 /// The name that a query has for the `FROM` item with this label, which may be one of the aliases that are given here.
@@ -113,7 +130,8 @@ struct NameCensus {
     /// The schemas with which each name of a `FROM` item is written, there or before a `*`.
     spellings: BTreeMap<String, BTreeSet<Option<String>>>,
     aliases: BTreeSet<String>,
-    referred_to_with_schema: BTreeSet<String>,
+    /// The schemas with which each is written before a column.
+    referred_to_with_schema: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl NameCensus {
@@ -126,7 +144,10 @@ impl NameCensus {
     fn contested(&self) -> BTreeSet<String> {
         let spelled_apart = self.spellings.iter().filter(|(_, ways)| ways.len() > 1).map(|(name, _)| name);
         // Plain `t` and an alias `t` are one spelling, but a reference with a schema can only mean the first.
-        spelled_apart.chain(self.referred_to_with_schema.intersection(&self.aliases)).cloned().collect()
+        spelled_apart
+            .chain(self.referred_to_with_schema.keys().filter(|name| self.aliases.contains(*name)))
+            .cloned()
+            .collect()
     }
 }
 
@@ -156,9 +177,9 @@ impl Visitor for NameCensus {
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
         if let Expr::CompoundIdentifier(path) = expr
-            && let [.., _, table, _] = &path[..]
+            && let [.., schema, table, _] = &path[..]
         {
-            self.referred_to_with_schema.insert(name_of(table));
+            self.referred_to_with_schema.entry(name_of(table)).or_default().insert(name_of(schema));
         }
         ControlFlow::Continue(())
     }
@@ -184,6 +205,7 @@ struct Aliasing<'a> {
     /// For each enclosing query, whether it is a single `SELECT`, whose tables its `ORDER BY` can then see.
     queries: Vec<bool>,
     aliases: usize,
+    is_needed: Cell<bool>,
 }
 
 impl Aliasing<'_> {
@@ -241,7 +263,12 @@ impl Aliasing<'_> {
             }
         };
         match found.as_deref() {
-            Some([only]) => Ok(Some(only.alias.clone())),
+            Some([only]) => {
+                let is_nearest =
+                    matches!(innermost(&|_| true).as_deref(), Some([nearest]) if nearest.alias == only.alias);
+                self.is_needed.update(|earlier| earlier || !is_nearest);
+                Ok(Some(only.alias.clone()))
+            }
             Some(_) => {
                 Err(Error::invalid(SqlState::AMBIGUOUS_TABLE, format!("table reference \"{name}\" is ambiguous")))
             }
@@ -311,6 +338,7 @@ impl VisitorMut for Aliasing<'_> {
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         let mut scope = Vec::new();
         select.from.iter_mut().for_each(|item| self.give_aliases(item, &mut scope));
+        self.is_needed.update(|earlier| earlier || !scope.iter().map(|it| &it.written.name).all_unique());
         self.scopes.push(scope);
         flow(select.projection.iter_mut().try_for_each(|item| match item {
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {

@@ -33,6 +33,7 @@ use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns};
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::{
     derived, flow, is_volatile, last_name, literal, name_of, outcome, quoted, select_from, select_of, take,
+    without_plus,
 };
 
 /// `is_view` says whether another query will look for the result's columns by name. A client is shown no suffix.
@@ -230,8 +231,8 @@ fn poses_as_key(alias: &str, item: &Expr, own: &[Visible]) -> bool {
 fn align_distinct_on(select: &mut Select, order: &mut Vec<OrderByExpr>, own: &[Visible]) {
     let Some(Distinct::On(keys)) = &mut select.distinct else { return };
     // A key that comes again changes nothing.
-    *keys = keys.drain(..).unique_by(|key| value_of_key(key, &select.projection, own)).collect();
-    *order = order.drain(..).unique_by(|key| value_of_key(&key.expr, &select.projection, own)).collect();
+    *keys = keys.drain(..).unique_by(|key| without_plus(value_of_key(key, &select.projection, own))).collect();
+    *order = order.drain(..).unique_by(|key| without_plus(value_of_key(&key.expr, &select.projection, own))).collect();
     let sorted = Vec::from_iter(order.iter().map(|key| with_tables(&key.expr, own)));
     let place = |key: &Expr| {
         let key = with_tables(key, own);

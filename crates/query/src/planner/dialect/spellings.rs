@@ -113,7 +113,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(row_in::respell_value(expr))?;
-        trim_listed_chars(expr);
+        super::lists::respell(expr);
         collectors::fold_separator(expr);
         if let Expr::Cast { data_type, .. } = expr {
             flow(normalise_type(data_type))?;
@@ -192,7 +192,6 @@ impl Dialect<'_> {
             Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => Some(mark(expr)),
             Expr::Between { expr, negated, low, high } => two_comparisons(expr, low, high, *negated),
             Expr::InList { list, .. } => {
-                untype_padded_texts(list);
                 if let Some(item) = list.iter_mut().find(|item| may_be_rounded(item)) {
                     *item = call("named_cast", [take(item), string(LIST_MARK)]);
                 }
@@ -424,37 +423,6 @@ fn may_be_plain_numeric(cell: &Expr) -> bool {
     }
 }
 
-/// Where an `IN` list has several constants, they take the type of its subject, even those that are cast to `TEXT`. That shows
-/// only if the subject is a `CHAR(n)`, and the constant ends in a space.
-fn untype_padded_texts(list: &mut [Expr]) {
-    fn uncast(item: &Expr) -> &Expr {
-        if let Expr::Cast { expr, data_type: DataType::Text, .. } = item { expr } else { item }
-    }
-    if list.iter().filter(|item| literal(uncast(item)).is_some()).count() > 1 {
-        for item in list.iter_mut().filter(|item| string_in(uncast(item)).is_some_and(|text| text.ends_with(' '))) {
-            *item = uncast(item).clone();
-        }
-    }
-}
-
-/// So do those that are cast to `BPCHAR`, which lose their spaces by that. Then the spaces of a `VARCHAR` subject count.
-fn trim_listed_chars(expr: &mut Expr) {
-    fn trimmed(item: &Expr) -> Option<Expr> {
-        let Expr::Cast { expr, data_type, .. } = item else { return None };
-        let text = string_in(expr).filter(|_| column_type(data_type).is_ok_and(|ty| ty == ColumnType::BPCHAR))?;
-        Some(string(text.trim_end_matches(' ').to_owned()))
-    }
-    if let Expr::InList { expr: subject, list, .. } = expr
-        && literal(subject).is_none()
-        && list.len() > 1
-        && list.iter().all(|item| literal(item).is_some() || trimmed(item).is_some())
-    {
-        for item in list {
-            *item = trimmed(item).unwrap_or_else(|| take(item));
-        }
-    }
-}
-
 /// Whether it may be a number that a `REAL` cannot hold.
 fn may_be_rounded(item: &Expr) -> bool {
     match literal(item) {
@@ -502,13 +470,6 @@ fn two_comparisons(subject: &Expr, low: &mut Expr, high: &mut Expr, negated: boo
 fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) -> Result<Option<Expr>> {
     let is_in = *op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
     let list = match uncast_varchars(array).unwrap_or(array) {
-        // A quoted time takes its type from the other elements, and not from what they are compared with.
-        Expr::Array(ast::Array { elem, .. })
-            if elem.iter().any(|it| string_in(it).is_some_and(|text| text.contains(':')))
-                && elem.iter().any(|it| literal(it).is_none()) =>
-        {
-            return containers::quantified(left, op, array, is_all).map(Some);
-        }
         Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => {
             // An array of nothing but quoted literals is one of texts, whose spaces count even beside a `CHAR(n)`.
             let is_of_texts = array.elem.iter().all(|item| literal(item).is_some());

@@ -19,15 +19,13 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, Logi
 use itertools::Itertools;
 use silt_sql::functions::casts::NAMED_CAST;
 use silt_sql::functions::numeric::NUMERIC_DIV;
-use silt_sql::functions::sum::EXACT_SUM;
+use silt_sql::functions::sum::{EXACT_SUM, MOST_AVERAGED_DIGITS};
 use silt_sql::types::NUMERIC;
 
 use super::results::{as_count, in_place_of, simple_calls};
 
 /// It begins the name of each column that the first step makes.
 const PREFIX: &str = "__finest";
-/// A trillion decimals of up to this many digits cannot overflow a sum.
-const MOST_AVERAGED_DIGITS: u8 = 26;
 
 /// `None` unless the keys are columns, one set has them all, and every call can be taken in two steps.
 pub(super) fn grouped_first(totals: &Aggregate) -> Result<Option<LogicalPlan>> {

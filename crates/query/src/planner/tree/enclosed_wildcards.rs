@@ -19,6 +19,40 @@ pub(super) fn has_star_before_parenthesis(tokens: &[TokenWithSpan]) -> bool {
     solid.tuple_windows().any(|three| matches!(three, (Token::Period, Token::Mul, Token::RParen)))
 }
 
+/// The parser takes no cast after a wildcard, and PostgreSQL dumps a whole row as `t.*::record`. It becomes `coalesce(t.*)`,
+/// which is never opened, or `(t.*)` for a function of JSON, which needs the names of its fields.
+pub(super) fn with_cast_wildcards_closed(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Token::*;
+    let is_cast =
+        |four: &[TokenWithSpan]| matches!([0, 1, 2, 3].map(|at| &four[at].token), [Word(_), Period, Mul, DoubleColon]);
+    if !tokens.windows(4).any(is_cast) {
+        return tokens;
+    }
+    let (mut closed, mut rest) = (Vec::new(), tokens.into_iter().peekable());
+    let mut makes_json = Vec::new();
+    while let Some(token) = rest.next() {
+        match (closed.last().map(|it: &TokenWithSpan| &it.token), &token.token) {
+            (name, LParen) => {
+                makes_json.push(matches!(name, Some(Word(name)) if name.value.to_lowercase().contains("json")))
+            }
+            (_, RParen) => drop(makes_json.pop()),
+            _ => {}
+        }
+        closed.push(token);
+        let Some(mut start) = closed.len().checked_sub(4).filter(|&start| is_cast(&closed[start..])) else { continue };
+        while start >= 2 && closed[start - 1].token == Period {
+            start -= 2;
+        }
+        closed.insert(closed.len() - 1, TokenWithSpan::wrap(RParen));
+        let name = (makes_json.last() != Some(&true)).then(|| Token::make_word("coalesce", None));
+        closed.splice(start..start, name.into_iter().chain([LParen]).map(TokenWithSpan::wrap));
+        if rest.next_if(|it| matches!(&it.token, Word(word) if word.value.eq_ignore_ascii_case("record"))).is_some() {
+            closed.pop();
+        }
+    }
+    closed
+}
+
 /// An item such as that of `SELECT DISTINCT (t.*)` lists the columns of `t`, and so does one of `RETURNING` or a field of a row.
 /// The parser takes it for one value, the row.
 pub(super) struct WildcardOpener;

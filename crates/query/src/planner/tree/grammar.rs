@@ -255,6 +255,11 @@ impl Dialect for Grammar {
             parser.advance_token();
             return Some(Ok(test(left.clone().into())));
         }
+        // The parser takes this only after a primary, and a dump writes it after a cast.
+        if parser.parse_keyword(Keyword::COLLATE) {
+            let collation = parser.parse_object_name(false);
+            return Some(collation.map(|collation| Expr::Collate { expr: left.clone().into(), collation }));
+        }
         if let Some(list) = list_after_in(parser, left) {
             return Some(list);
         }

@@ -19,7 +19,7 @@ use silt_core::error::{Near, SqlState};
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
-use super::enclosed_wildcards::{WildcardOpener, has_star_before_parenthesis};
+use super::enclosed_wildcards::{WildcardOpener, has_star_before_parenthesis, with_cast_wildcards_closed};
 use super::grammar::{Grammar, Origin, null_test};
 use super::{create_table, lexical, rare_clauses, writes};
 
@@ -54,7 +54,7 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
 
 fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     let tokens = without_only(with_plain_quantified_operators(with_tables_as_selects(with_names_after_dots(tokens))));
-    let tokens = with_joins_in_parentheses(with_top_as_a_name(tokens));
+    let tokens = with_joins_in_parentheses(with_top_as_a_name(with_cast_wildcards_closed(tokens)));
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(with_plain_trims(tokens))));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));

@@ -285,3 +285,17 @@ pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
     ];
     matches!(op, BinaryOperator::Custom(name) if MARKS.contains(&name.as_str()))
 }
+
+pub(crate) fn without_plus(mut key: Expr) -> Expr {
+    let _ = silt_sql::walk::walk_expressions_mut(&mut key, |part| {
+        match part {
+            Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr } => *part = take(expr),
+            Expr::BinaryOp { left, op: BinaryOperator::Custom(mark), .. } if mark == POSITIVE_MARK => {
+                *part = take(left);
+            }
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    key
+}

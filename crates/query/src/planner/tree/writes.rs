@@ -177,8 +177,8 @@ fn needless_parentheses(tokens: &[TokenWithSpan]) -> Option<[usize; 2]> {
     (is_last || (has_rows && keywords == 1)).then_some([open, close])
 }
 
-/// The parser reads the options of an identity column in one order only. It lacks `SEQUENCE NAME`, which is left out
-/// because a sequence is always named for its column.
+/// The parser reads the options of an identity column in one order only. It lacks `SEQUENCE NAME`, which takes the
+/// place of `CACHE`, since that has no effect.
 fn sort_identity_options(tokens: &mut [TokenWithSpan]) {
     const ORDER: [&str; 7] = ["increment", "minvalue", "maxvalue", "start", "cache", "cycle", "sequence"];
     let lists = solid(tokens).tuple_windows().filter_map(|((_, first), (_, second), (at, third))| {
@@ -190,12 +190,19 @@ fn sort_identity_options(tokens: &mut [TokenWithSpan]) {
         let list = &mut tokens[start..end];
         let words = solid(list).map(|(_, token)| token.clone()).collect_vec();
         let mut rank = 0;
-        let mut ranked = Vec::new();
+        let (mut ranked, mut name) = (Vec::new(), None);
         for (index, token) in words.iter().enumerate() {
             let keyword = words.get(index + 1).filter(|_| is_word(token, "no")).unwrap_or(token);
             rank = ORDER.iter().position(|word| is_word(keyword, word)).unwrap_or(rank);
-            ranked.extend((ORDER[rank] != "sequence").then_some((rank, token)));
+            match (&token.token, ORDER[rank]) {
+                (Token::Word(word), "sequence") => name = Some(super::syntax::name_of(&word.to_ident(token.span))),
+                (_, "sequence") => {}
+                _ => ranked.push((rank, token)),
+            }
         }
+        ranked.retain(|&(rank, _)| name.is_none() || ORDER[rank] != "cache");
+        let named = name.map(|name| [Token::make_keyword("CACHE"), Token::Number(name, true)].map(TokenWithSpan::wrap));
+        ranked.extend(ORDER.iter().positions(|it| *it == "cache").cartesian_product(named.iter().flatten()));
         let mut sorted = ranked.into_iter().sorted_by_key(|(rank, _)| *rank).map(|(_, token)| token.clone());
         list.fill_with(|| sorted.next().unwrap_or(TokenWithSpan::wrap(Token::Whitespace(Whitespace::Space))));
     }

@@ -9,6 +9,7 @@ use silt_core::error::SqlState;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::casts::{TO_JSON, TO_JSONB};
 use silt_sql::functions::json::build::EMBEDDED;
+use silt_sql::functions::json::order::MODE_OF_ROWS;
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::functions::signature::Type;
@@ -213,6 +214,13 @@ pub(super) fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) 
             }
             "numeric" if types[0] == Some(Nominal::Jsonb) => Ok(None),
             "named_cast" | "typed_case" | "rectangular" | "array_sort" => Ok(types[0]),
+            "discrete_percentile_of" if types[0] == Some(Nominal::Jsonb) => Ok(types[0]),
+            "mode_of" if types[0] == Some(Nominal::Jsonb) => {
+                // A lone value is compared like a row that has only that field.
+                call.func = MODE_OF_ROWS.clone();
+                call.args.push(jsonb_rows::as_argument(Some(Nominal::RowWithJsonb { fields: 1 })));
+                Ok(types[0])
+            }
             "ordinals" => Ok(None),
             name => Err(refusal(name)),
         },

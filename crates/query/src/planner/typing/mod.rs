@@ -12,6 +12,7 @@ pub(crate) mod merged_strings;
 pub(crate) mod nominal;
 pub(crate) mod operands;
 mod padding;
+mod pairs;
 pub(crate) mod sides;
 pub(crate) mod strict;
 mod system_types;

@@ -21,6 +21,7 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExp
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit, when};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
+use itertools::Itertools;
 use silt_core::Error;
 use silt_core::error::SqlState;
 use silt_part::arrow_type;
@@ -31,7 +32,7 @@ use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{BaseType, NUMERIC, PgType, declared};
 
 use super::targets::{Use, quoted, target, with_quoted_numbers};
-use super::{calls, cells, keys, sides, zero_sums};
+use super::{calls, cells, keys, pairs, sides, zero_sums};
 use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::numbers::{self, MaxDigits, innermost, is_exact, is_number, with_innermost};
@@ -131,7 +132,9 @@ impl ExprPlanner for Operators {
     }
 
     fn plan_array_literal(&self, mut items: Vec<Expr>, schema: &DFSchema) -> Result<PlannerResult<Vec<Expr>>> {
-        if items.iter().any(|item| holds_numerics(item, schema)) {
+        let has_quoted_numbers = items.iter().any(|item| quoted(item).is_some())
+            && items.iter().any(|item| item.get_type(schema).is_ok_and(|ty| is_number(&ty)));
+        if has_quoted_numbers || items.iter().any(|item| holds_numerics(item, schema)) {
             align(items.iter_mut().collect(), schema, Use::Chosen)?;
         }
         Ok(PlannerResult::Original(items))
@@ -259,7 +262,7 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         let (schema, is_filter) =
             (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));
         let aligned = rewrite::each_expr(node, |expr| {
-            let mut expr = listed::resolve(expr, &schema)?;
+            let mut expr = listed::resolve(with_doubles_in_any(expr, &schema), &schema)?;
             align_list(&mut expr, &schema)?;
             match structure::repair(expr, &schema)? {
                 // The type of a branch may have changed, so each `CASE` is declared afresh.
@@ -298,6 +301,21 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         Ok(minded)
     })?;
     Ok(aligned.data)
+}
+
+/// `= ANY` compares an exact number and a `REAL` as doubles, as `=` does. Its signature would make `REAL`s of both.
+fn with_doubles_in_any(mut expr: Expr, schema: &DFSchema) -> Expr {
+    if let Expr::ScalarFunction(call) = &mut expr
+        && call.name() == "compare_with_any"
+        && let [value, array, _] = &mut call.args[..]
+        && let (Ok(own), Ok(array)) = (value.get_type(schema), array.get_type(schema))
+        && let pair = [&own, innermost(&array)]
+        && pair.contains(&&DataType::Float32)
+        && pair.into_iter().any(is_exact)
+    {
+        cast_to(value, DataType::Float64);
+    }
+    expr
 }
 
 /// Settles an operator whose operands may have changed their types since it was planned.
@@ -423,23 +441,62 @@ fn round_items_to_reals(within: &mut InList, schema: &DFSchema) {
 /// Types the quoted items by these `peers` alone, where the other items of their list would give them another value.
 fn type_quoted_by<'a>(peers: &[DataType], items: impl IntoIterator<Item = &'a mut Expr>) -> Result<()> {
     if matches!(peers.first(), Some(DataType::Date32 | DataType::Timestamp(..) | DataType::Float32)) {
-        for item in items.into_iter().filter(|item| quoted(item).is_some()) {
-            if let Some(ty) = target(&peers[0], None, peers, Use::Chosen)? {
-                cast_to(item, ty);
-            }
-        }
+        let Some(ty) = target(&peers[0], None, peers, Use::Chosen)? else { return Ok(()) };
+        items.into_iter().filter(|item| quoted(item).is_some()).for_each(|item| cast_to(item, ty.clone()));
     }
     Ok(())
 }
 
+/// PostgreSQL makes one array of the constants, of the type that they have in common with the subject.
+fn type_constants(within: &mut InList, schema: &DFSchema) -> Result<()> {
+    round_items_to_reals(within, schema);
+    let mut constants = Vec::from_iter(within.list.iter_mut().filter(|item| !item.any_column_refs()));
+    let typed = constants.iter().map(|item| &**item).filter(|item| quoted(item).is_none());
+    let peers = Vec::from_iter([&*within.expr].into_iter().chain(typed).flat_map(|it| it.get_type(schema)).unique());
+    let Some(lossy) = peers.iter().skip(1).find(|ty| loses_values(&peers[0], ty)) else {
+        return type_quoted_by(&peers, constants);
+    };
+    let common = target(lossy, None, &peers, Use::Chosen)?.unwrap_or(lossy.clone());
+    constants.retain(|item| quoted(item).is_some() || item.get_type(schema).is_ok_and(|ty| loses_values(&ty, lossy)));
+    constants.into_iter().for_each(|item| cast_to(item, common.clone()));
+    Ok(())
+}
+
+/// Whether two values may become one when they are compared with the other type. A zone skips some local times.
+fn loses_values(own: &DataType, other: &DataType) -> bool {
+    use DataType::*;
+    is_exact(own) && other.is_floating() || matches!((own, other), (Date32 | Timestamp(_, None), Timestamp(_, Some(_))))
+}
+
 fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if let Expr::InList(within) = expr {
+        type_constants(within, schema)?;
+    }
+    // A parameter is described by the subject, before the other items widen that.
+    if let Expr::Case(case) = expr
+        && let Some(own) = case.expr.as_ref().and_then(|subject| subject.get_type(schema).ok())
+        && (own.is_temporal() || is_number(&own))
+    {
+        for (when, _) in &mut case.when_then_expr {
+            if let Expr::Placeholder(parameter) = &mut **when {
+                parameter.field = Some(Arc::new(Field::new("", own.clone(), true)));
+            }
+        }
+    }
+    if let Some(Ok(own)) = pairs::subject_of(expr).map(|subject| subject.get_type(schema)) {
+        let types = pairs::items_of(expr).into_iter().flat_map(|item| item.get_type(schema));
+        if !types.filter(|ty| !ty.is_null()).map(|ty| loses_values(&own, &ty)).all_equal() {
+            pairs::take_apart(expr, &|_, mut test| {
+                if let Expr::BinaryExpr(BinaryExpr { left, right, .. }) = &mut test {
+                    listed::is_native("=", &[left, right], schema)?;
+                    align(vec![left, right], schema, Use::Compared)?;
+                }
+                Ok(test)
+            })?;
+        }
+    }
     match expr {
         Expr::InList(within) => {
-            round_items_to_reals(within, schema);
-            // PostgreSQL makes one array of the constants, and compares each other item by itself.
-            let constants = within.list.iter().filter(|item| !item.any_column_refs() && quoted(item).is_none());
-            let peers = Vec::from_iter([&*within.expr].into_iter().chain(constants).flat_map(|it| it.get_type(schema)));
-            type_quoted_by(&peers, &mut within.list)?;
             align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared)
         }
         Expr::Between(range) => {

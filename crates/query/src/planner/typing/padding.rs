@@ -23,6 +23,7 @@ use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::PgType;
 
 use super::nominal::Nominal;
+use super::pairs;
 use super::system_types::listed_call;
 use crate::planner::tree::syntax::PADDED_MARK;
 
@@ -171,6 +172,29 @@ pub(super) fn apply(
         _ if is_varchar(common) && !matches!(expr, Expr::Alias(_)) => Some(VARCHAR),
         _ => common,
     })
+}
+
+/// Takes a list [apart](pairs) if only some of its items are `CHAR`s, since spaces count beside the others. `types` are those of
+/// its children, before and after.
+pub(super) fn split_mixed_list(expr: &mut Expr, types: &mut Vec<Option<Nominal>>, schema: &DFSchema) -> Result<()> {
+    let is_typed = |subject| !StringOperand::of(subject, types[0], schema).is_untyped;
+    if !types.iter().any(|&ty| is_char(ty))
+        || !(types[0].is_none() || is_varchar(types[0]))
+        || !pairs::subject_of(expr).is_some_and(is_typed)
+    {
+        return Ok(());
+    }
+    let is_case = matches!(expr, Expr::Case(_));
+    let places = Vec::from_iter((1..).step_by(if is_case { 2 } else { 1 }).take(pairs::items_of(expr).len()));
+    let is_string = |&at: &usize| types[at].is_none() || is_char(types[at]) || is_varchar(types[at]);
+    if places.iter().all(is_string) && places.iter().any(|&at| is_char(types[at]) != is_char(types[1])) {
+        pairs::take_apart(expr, &|item, mut test| {
+            apply(&mut test, &[types[0], types[places[item]]], false, schema).map(|_| test)
+        })?;
+        places.iter().for_each(|&at| types[at] = None);
+        types.remove(0);
+    }
+    Ok(())
 }
 
 /// Whether the rows among its operands are only printed. Any other row may be compared, so its fields stay trimmed,

@@ -45,6 +45,12 @@ pub(super) fn target(ty: &DataType, quoted: Option<&str>, known: &[DataType], us
     let ty = match quoted {
         None => ty,
         Some(_) if let Some(number) = &number => number,
+        Some(_)
+            if usage == Use::Chosen
+                && let Some(widest) = [&Float64, &Float32, &Int64].into_iter().find(|ty| known.contains(ty)) =>
+        {
+            widest
+        }
         Some(_) => match known.iter().find(|ty| !ty.is_null()) {
             Some(other) if !other.is_string() && !matches!(other, Dictionary(..)) => other,
             _ => return Ok(None),

@@ -350,6 +350,7 @@ impl Resolver<'_> {
         });
         let mut expr = resolved?.data;
         (self.note)(&expr, &types);
+        padding::split_mixed_list(&mut expr, &mut types, schema)?;
         if let Some(ty) = SystemType::unmark(&mut expr) {
             return Ok((expr, Some(Nominal::System(ty))));
         }

@@ -7,19 +7,17 @@
 //! | `i`, `i::bigint` of an `INT` | `coalesce(i, 0::bigint)` reads the second | it reads the first |
 
 use std::collections::HashMap;
-use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable};
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
+use datafusion::sql::sqlparser::ast;
 use silt_core::{Error, Result};
 use silt_sql::error::to_datafusion;
 use silt_sql::types::PgType;
-use silt_sql::walk::walk_expressions_mut;
 
 use crate::planner::dialect::collectors::are_alike;
-use crate::planner::tree::syntax::{POSITIVE_MARK, take};
+use crate::planner::tree::syntax::without_plus;
 
 fn refusal() -> Error {
     Error::unsupported(
@@ -37,20 +35,6 @@ pub(super) fn refuse_signs(keys: &[ast::Expr]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn without_plus(mut key: ast::Expr) -> ast::Expr {
-    let _ = walk_expressions_mut(&mut key, |part| {
-        match part {
-            ast::Expr::UnaryOp { op: UnaryOperator::Plus, expr } => *part = take(expr),
-            ast::Expr::BinaryOp { left, op: BinaryOperator::Custom(mark), .. } if mark == POSITIVE_MARK => {
-                *part = take(left);
-            }
-            _ => {}
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    key
 }
 
 pub(super) fn refuse_casts(totals: &Aggregate) -> datafusion::common::Result<()> {

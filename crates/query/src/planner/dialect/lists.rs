@@ -1,0 +1,79 @@
+//! The items of `IN` and of `ANY (ARRAY[…])` that PostgreSQL gives a common type before it compares anything.
+
+use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, Value};
+use itertools::Itertools;
+use silt_core::ColumnType;
+use silt_sql::types::declared::column_type;
+
+use crate::planner::tree::syntax::{cast, last_name, literal, string_in, take};
+
+pub(super) fn respell(expr: &mut Expr) {
+    use BinaryOperator::*;
+    match expr {
+        Expr::InList { expr: subject, list, .. } => loosen_strings(subject, list),
+        // In parentheses it is built as an array, and not taken for a list.
+        Expr::AnyOp { compare_op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right, .. }
+        | Expr::AllOp { compare_op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right, .. }
+            if matches!(&**right, Expr::Array(array) if may_mix_types(&array.elem)) =>
+        {
+            **right = Expr::Nested(take(right).into());
+        }
+        _ => {}
+    }
+}
+
+fn uncast(item: &Expr) -> &Expr {
+    match item {
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => uncast(expr),
+        _ => item,
+    }
+}
+
+/// Where an `IN` list has several constants, they take the subject's type of string. A `VARCHAR` compares as that would.
+fn loosen_strings(subject: &Expr, list: &mut [Expr]) {
+    if list.iter().filter(|item| literal(uncast(item)).is_some()).count() < 2 {
+        return;
+    }
+    for item in list {
+        let (Expr::Cast { data_type, .. }, Some(text)) = (&*item, string_in(uncast(item))) else { continue };
+        let would_differ = match column_type(data_type) {
+            Ok(ColumnType::Char { .. }) => literal(subject).is_none(),
+            ty => ty == Ok(ColumnType::Text) && text.ends_with(' '),
+        };
+        if would_differ {
+            *item = cast(take(item), DataType::Varchar(None));
+        }
+    }
+}
+
+/// Elements of one kind keep their values in their common type.
+#[derive(PartialEq)]
+enum ElementKind<'a> {
+    Quoted,
+    ExactNumber,
+    Row,
+    Declared(&'a DataType),
+    Unknown(&'a Expr),
+}
+
+fn may_mix_types(elements: &[Expr]) -> bool {
+    let has_types = elements.iter().any(|element| literal(element).is_none());
+    has_types && !elements.iter().filter(|element| literal(element) != Some(&Value::Null)).map(kind_of).all_equal()
+}
+
+fn kind_of(element: &Expr) -> ElementKind<'_> {
+    use ColumnType::*;
+    match element {
+        Expr::Value(value) if matches!(value.value, Value::Number(..)) => ElementKind::ExactNumber,
+        Expr::Value(_) => ElementKind::Quoted,
+        Expr::Nested(inner) | Expr::UnaryOp { expr: inner, .. } => kind_of(inner),
+        Expr::TypedString(typed) => ElementKind::Declared(&typed.data_type),
+        Expr::Cast { data_type, .. } => match column_type(data_type) {
+            Ok(SmallInt | Int | BigInt | Numeric { .. } | AnyNumeric) => ElementKind::ExactNumber,
+            _ => ElementKind::Declared(data_type),
+        },
+        Expr::Tuple(_) => ElementKind::Row,
+        Expr::Function(call) if last_name(&call.name) == "row" => ElementKind::Row,
+        _ => ElementKind::Unknown(element),
+    }
+}
