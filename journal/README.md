@@ -153,7 +153,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-201: Old marks stay after the leader has been on a copy](bugs/a-201-old-marks-stay.md)
 - [A-202: A stranger's table of the same name opens a dropped table's past](bugs/a-202-a-strangers-table-opens-the-past.md)
 - [A-204: A commit to a lost temporary table gets 42P01](bugs/a-204-a-lost-temporary-table.md)
-- [A-209: `percentile_disc` and `mode` of a `JSONB` get `42883` (open)](bugs/a-209-percentiles-of-jsonb.md)
+- [A-209: `percentile_disc` and `mode` of a `JSONB` get `42883`](bugs/a-209-percentiles-of-jsonb.md)
 - [A-230: `DISTINCT ON` from a rollup gives a row that is not in the table](bugs/a-230-distinct-on-from-a-rollup.md)
 - [A-231: A rollup reads an array of dates in another order than its reader](bugs/a-231-an-array-of-dates.md)
 - [A-233: A distinct count that is filtered by a joined table is too high](bugs/a-233-bits-in-every-branch.md)
@@ -218,7 +218,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-156: A window misses the null of a constant grouping key](bugs/d-156-a-window-over-a-constant-key.md)
 - [D-157 to D-160: A `WITH` that is computed in full, and three forms of `regclass` (open)](bugs/d-157-what-an-attack-on-the-clock-and-regclass-found.md)
 - [D-161: `unnest` of an array of rows is refused in `FROM` even where its columns are not listed (open)](bugs/d-161-whole-rows-of-unnest-are-refused.md)
-- [D-162: A view's definition keeps the schema that its table has left (open)](bugs/d-162-a-definition-keeps-an-old-schema.md)
+- [D-162: A view's definition keeps the schema that its table has left](bugs/d-162-a-definition-keeps-an-old-schema.md)
 - [D-163: A subquery's text that is joined to bytes is stored as other bytes](bugs/d-163-a-subquerys-text-beside-bytes.md)
 - [D-164: `DISTINCT ON` a window over a constant key of grouping sets gets `42000` (open)](bugs/d-164-distinct-on-a-window-of-a-constant.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
@@ -435,6 +435,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [J-1: `BETWEEN $1 AND now()` picks other rows than two comparisons](bugs/j-1-between-had-one-type.md)
 - [J-2: A quoted item of `IN`, `CASE` or `ANY` takes the wrong type](bugs/j-2-quoted-items-of-lists.md)
 - [J-3: `SET k = EXCLUDED.k` is dropped for a plain `NUMERIC` key](bugs/j-3-an-assigned-numeric-key.md)
+- [J-4: After `ALTER … TYPE NUMERIC`, a default has the old column's scale](bugs/j-4-the-scale-of-a-default.md)
+- [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)
+- [H-13: A materialized view with a join is not restored from a dump](bugs/h-13-a-joining-view-in-a-dump.md)
+- [Z-5: The history lists DDL that was rolled back](bugs/z-5-ddl-that-was-rolled-back.md)
+- [C-10: The history of queries loses DDL, and doubles statements](bugs/c-10-the-history-loses-ddl.md)
+- [C-13: The list of sessions leaves out a silent node without a word](bugs/c-13-sessions-of-a-silent-node.md)
+- [A-232: A rollup fails an average that the scan computes](bugs/a-232-a-wide-average.md)
 - [C-3: A delete that compaction had forgotten was missed](bugs/c-3-a-forgotten-delete.md)
 - [C-4: Deleted rows came back after a crash of Kafka Connect](bugs/c-4-repeats-bring-rows-back.md)
 - [C-5: Part of a dropped shard's first copy comes into view](bugs/c-5-part-of-a-dropped-shard.md)
@@ -598,7 +605,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-170, L-171: A dump did not restore a table with a `version_column` or a quoted `order_by`](bugs/l-170-a-dump-of-a-versioned-table.md)
 - [L-175: `orders.*` failed beside `FROM public.orders`](bugs/l-175-a-wildcard-of-a-table-with-a-schema.md)
 - [L-176: A view's definition was cut short after an alias such as `settings`](bugs/l-176-a-definition-is-cut-short.md)
-- [L-183: Two forms that PostgreSQL's dumps and asyncpg write are refused (open)](bugs/l-183-more-forms-of-dumps-and-drivers.md)
+- [L-183: Two forms that PostgreSQL's dumps and asyncpg write are refused](bugs/l-183-more-forms-of-dumps-and-drivers.md)
 - [L-172, W-150: The dump of a view that groups by a primary key did not restore](bugs/l-172-a-view-that-groups-by-a-key.md)
 - [L-173: A large table is restored without its primary key](bugs/l-173-a-large-table-loses-its-key.md)
 - [L-174: `silt up` could not be interrupted while it removed nodes](bugs/l-174-an-interrupted-up.md)
@@ -608,7 +615,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-180: `string_agg` ran out of memory if its separator was a cast](bugs/l-180-a-separator-that-is-a-cast.md)
 - [L-181: A constant key of grouping sets made other items null, and a sort could not repeat a set](bugs/l-181-two-forms-of-dumped-views.md)
 - [L-182: A node that was started during a `silt scale` outlived `silt down`](bugs/l-182-a-node-that-a-scale-forgets.md)
-- [L-190: A dump fails if a sequence is not named after just one column (open)](bugs/l-190-names-of-sequences.md)
+- [L-190: A dump fails if a sequence is not named after just one column](bugs/l-190-names-of-sequences.md)
 - [L-191: A view's definition lost a renamed table that it named with its schema](bugs/l-191-a-renamed-table-in-a-definition.md)
 - [L-192: Some rare requests of drivers and dumps fail (open)](bugs/l-192-rare-requests-of-drivers.md)
 - [L-193: A view that grouped by a key and an expression no longer restored into PostgreSQL](bugs/l-193-a-key-that-a-view-did-not-need.md)
@@ -618,7 +625,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-197: A view did not restore into PostgreSQL if one computed key contained another](bugs/l-197-a-computed-key-inside-another.md)
 - [L-198: A view does not restore if a grouped alias is also a joined table's column (open)](bugs/l-198-an-alias-that-is-a-joined-column.md)
 - [L-199: `DISTINCT ON` a constant key cannot be sorted by it (open)](bugs/l-199-distinct-on-a-constant-key.md)
-- [L-200: A view does not restore into PostgreSQL if it spells a computed key in two ways (open)](bugs/l-200-a-key-spelled-in-two-ways.md)
+- [L-200: A view does not restore into PostgreSQL if it spells a computed key in two ways](bugs/l-200-a-key-spelled-in-two-ways.md)
 - [L-201: A view does not restore if its subquery repeats an outer computed key (open)](bugs/l-201-a-subquery-repeats-a-computed-key.md)
 - [M-1: An hourly rollup puts `date_bin` slots on the wrong local day](bugs/m-1-utc-bins-on-local-days.md)
 - [M-2: A threshold that was applied in UTC is trusted in another zone](bugs/m-2-a-threshold-of-utc.md)
@@ -678,7 +685,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [O-140: A load takes part of an export that was cancelled as it released its claim](bugs/o-140-an-export-cancelled-at-its-end.md)
 - [O-141: `silt bench --dir` stops the cluster that it finds, even if it refuses to run there (open)](bugs/o-141-the-benchmark-stops-a-cluster.md)
 - [O-142: A cancelled export releases the claim of the next](bugs/o-142-a-cancelled-export-releases-another-claim.md)
-- [O-143: A cancelled export leaves its parts if the store refuses puts (open)](bugs/o-143-a-cancelled-export-leaves-its-parts.md)
+- [O-143: A cancelled export leaves its parts if the store refuses puts](bugs/o-143-a-cancelled-export-leaves-its-parts.md)
 - [O-141: `silt bench --dir` stopped the cluster that it found, even if it refused to run there](bugs/o-141-the-benchmark-stops-a-cluster.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
@@ -720,7 +727,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Q-121: Two windows over one key get `42P20` (open)](bugs/q-121-two-windows-of-one-key.md)
 - [Q-122: A position in `DISTINCT ON` of a subquery meant an outer column](bugs/q-122-a-position-in-distinct-on.md)
 - [Q-124: A column and its cast as two keys of grouping sets](bugs/q-124-a-key-and-its-cast.md)
-- [Q-125: `x` and `+x` as two keys of `DISTINCT ON` fail (open)](bugs/q-125-a-key-and-its-plus-in-distinct-on.md)
+- [Q-125: `x` and `+x` as two keys of `DISTINCT ON` fail](bugs/q-125-a-key-and-its-plus-in-distinct-on.md)
 - [Q-126: Two spellings of one column are one key of grouping sets](bugs/q-126-two-spellings-of-a-rolled-up-key.md)
 - [R-1: A batch's runs share one `statement_timeout`](bugs/r-1-one-timeout-for-a-batch.md)
 - [R-2: A busy cluster takes an old copy for its store](bugs/r-2-a-stray-mark.md)

@@ -7,6 +7,10 @@
 2. A view does not restore if it has the whole row of a renamed table, and names that table with its schema beside a namesake. The fix of [L-191](l-191-a-renamed-table-in-a-definition.md) caused this.
 3. If `w` has `'v'::regclass`, then `v` cannot be replaced by a query of `w`, since it would depend on itself. The fix of [L-177](l-177-a-regclass-in-a-view.md) caused this.
 
-**What was tried.** Nothing. The first needs PostgreSQL's types for every function. The fixes behind the other two stay, because what they fixed were wrong answers.
+**Fix, in part.** Silt lets a placeholder be replaced by a view of other types, and reads its `COLLATE` after a cast. That closes the first for restores into Silt. For the second, a definition gives namesakes aliases only if their bare names would find other tables.
+One that needs those aliases, and has a whole row too, is still refused.
 
-**Test.** A case for each, which is expected to fail.
+**What is left.** A restore into PostgreSQL still fails for a `name`, a `regclass` or its like, or a `COLLATE`: these differed among 29 kinds of item. Listing such a column as a `name` was tried, and PostgreSQL then refused its collation.
+Silt does not follow collations. The third needs a catalog whose views may depend on each other in a circle.
+
+**Test.** A case for each. Those of what is left are expected to fail.

@@ -13,7 +13,8 @@ That place wins if its type keeps more of a value. Where PostgreSQL's type is th
 
 **Cost.** `Describe` plans such a statement once or twice more.
 
-**What is left.** A driver that asks for no types still gets `22P02` for `SET n = $1 WHERE price <= $1` of `2.6`, because a plain value is then read by its column alone. No fix was tried, and its case is expected to fail.
+**Without a description,** `SET n = $1 WHERE price <= $1` of `2.6` got `22P02`, because a plain value was read by its column alone. An `UPDATE` now describes itself if a repeated fraction is assigned to an integer.
+Describing every write with a repeated parameter was rejected, since it would plan each such upsert.
 
 **Attack.** An independent tester ran about 300 statements with a repeated time or number through asyncpg. None that had been right was wrong. An aware `datetime` is now refused by the driver where the first place is a `TIMESTAMP`, as it is with PostgreSQL.
 The `RETURNING` of an `UPDATE`, and the later `WHEN`s of a `MERGE`, still came after the new values. They are now read first too, but for a `WHEN` that names a parameter of an earlier clause's values.

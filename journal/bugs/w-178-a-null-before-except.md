@@ -4,7 +4,10 @@
 
 **Cause.** These operations return the types of their left side, and a null with no type is sent as a text. A result must now match its last description.
 
-**Why it is open.** An attempt gave such a null the type of a number, a time or a boolean on the right, as PostgreSQL does. The case passed.
-But a stored view may use that column as a text, as in `length(x)`, and two such views failed after an upgrade. So it was undone. A fix must tell a parameter from a written `NULL`.
+**A failed attempt** gave such a null the type on the right. But a stored view may use that column as a text, as in `length(x)`, and two such views failed after an upgrade.
 
-**Test.** A case in `tests/bugs/portals.py`, which is expected to fail.
+**Fix.** A query with either word is described before a null of no type is bound to it. A written `NULL` means what it did.
+
+**Test.** A case in `tests/bugs/portals.py`.
+
+**Cost.** Such a statement is planned once more.

@@ -26,6 +26,16 @@ FAMILIES = [
 RANGES = ["{0} BETWEEN $1 AND {1}", "{0} BETWEEN {1} AND $1", "{0} NOT BETWEEN $1 AND {1}", "{0} BETWEEN SYMMETRIC {1} AND $1"]
 LISTS = ["{0} IN ($1, {1})", "{0} NOT IN ({1}, $1)", "CASE {0} WHEN $1 THEN true WHEN {1} THEN true END", "{0} = ANY (ARRAY[$1, {1}])"]
 
+LONGER_LISTS = [
+    "{0} IN ($1, {1}, {2})",
+    "{0} NOT IN ({1}, {2}, $1)",
+    "{0} IN ({1}, {2}) OR {0} = $1",
+    "CASE {0} WHEN {1} THEN false WHEN $1 THEN true WHEN {2} THEN true END",
+    "{0} <> ALL (ARRAY[{1}, $1, {2}])",
+    "{0} <= ANY (ARRAY[{1}, $1])",
+]
+COMPARISONS = ["{0} = $1 OR {0} = {1}", "$1 < {0} AND {1} <= {2}", "{0} IS DISTINCT FROM $1", "{0} = coalesce($1, {1})", "{0} >= greatest({1}, $1)"]
+
 
 def ids(result):
     return None if result.error_message else [result.get_value(row, 0) for row in range(result.ntuples)]
@@ -48,7 +58,8 @@ def compare(forms, families):
         draw = random.Random(int(os.environ.get("SEED", "1")))
         for _ in range(600):
             subjects, typed, values = draw.choice(families)
-            test, value = draw.choice(forms).format(draw.choice(subjects), draw.choice(subjects + typed)), draw.choice(values)
+            form, subject = draw.choice(forms), draw.choice(subjects)
+            test, value = form.format(subject, *(draw.choice(subjects + typed) for place in ("{1}", "{2}") if place in form)), draw.choice(values)
             asked = f"SELECT id FROM t WHERE {test} ORDER BY id".encode(), value.encode()
             for (way, got), (_, expected) in zip(ways(db, *asked), ways(judge, *asked)):
                 if expected is not None and got != expected:
@@ -65,3 +76,13 @@ def ranges_of_mixed_types_pick_the_same_rows():
 @case
 def lists_of_mixed_types_pick_the_same_rows():
     compare(LISTS, FAMILIES)
+
+
+@case
+def longer_lists_of_mixed_types_pick_the_same_rows():
+    compare(LONGER_LISTS, FAMILIES)
+
+
+@case
+def comparisons_of_mixed_types_pick_the_same_rows():
+    compare(COMPARISONS, FAMILIES)

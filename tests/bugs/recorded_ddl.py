@@ -1,5 +1,7 @@
 """What the history of queries, and so the console, says of changes to the catalog."""
 
+import signal
+
 from harness import Cluster, case, outcome, until
 
 
@@ -14,3 +16,48 @@ def ddl_that_was_rolled_back_is_not_recorded_as_a_change():
         changes = lambda: outcome(db, "SELECT command FROM silt.query_history WHERE reason = 'ddl' AND sqlstate IS NULL")
         until(lambda: ("CREATE VIEW",) in changes(), what="the history")
         assert ("DROP TABLE",) not in changes(), "a drop that was rolled back is recorded like one that happened"
+
+
+@case
+def each_ending_of_a_transaction_decides_what_its_ddl_is_recorded_as():
+    with Cluster("--set", "query_history.retention=7d,query_history.write_interval=200ms") as cluster:
+        db, other = cluster.connect(), cluster.connect()
+        make = "CREATE TABLE {} (k INT)".format
+        for statement in (
+            *("BEGIN", make("kept_1"), "SAVEPOINT s", make("undone_1"), "ROLLBACK TO s", make("kept_2"), "COMMIT"),
+            *("BEGIN", make("undone_2"), "ROLLBACK"),
+            *("BEGIN", make("undone_3"), "SELECT 1/0", "COMMIT"),
+            f"BEGIN; {make('kept_3')}; COMMIT; {make('undone_4')}; SELECT 1/0",
+            f"{make('kept_4')}; INSERT INTO kept_4 VALUES (1)",
+            f"{make('undone_5')}; INSERT INTO undone_5 VALUES ('x')",
+        ):
+            outcome(db, statement)
+        other.execute(f"BEGIN; {make('undone_6')}")
+        db.execute("CREATE VIEW undone_6 AS SELECT 1")
+        assert outcome(other, "COMMIT") != "COMMIT"
+        other.execute(f"BEGIN; {make('undone_7')}")
+        other.close()
+        due = [(make(f"kept_{n}"), "ddl") for n in range(1, 5)] + [(make(f"undone_{n}"), "undone") for n in range(1, 8)]
+        recorded = lambda: outcome(db, "SELECT trim(query), reason FROM silt.query_history WHERE command = 'CREATE TABLE' ORDER BY 1")
+        until(lambda: len(recorded()) >= len(due), what="the history")
+        assert recorded() == due, f"the history has {recorded()}"
+
+
+@case
+def a_list_of_sessions_says_which_node_it_lacks():
+    """C-13. The log is paused too, so that it cannot take the silent node for dead."""
+    with Cluster() as cluster:
+        db, _other, told = cluster.connect(), cluster.connect(1, application_name="unseen"), []
+        db.add_notice_handler(lambda notice: told.append(notice.message_primary))
+        count = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'unseen'"
+        until(lambda: outcome(db, count) == [(1,)])
+        silent, log = cluster.nodes("query")[1], cluster.nodes("log")
+        db.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {count}")
+        for node in *log, silent:
+            cluster.signal(node, signal.SIGSTOP)
+        try:
+            until(lambda: outcome(db, count) == [(0,)])
+        finally:
+            for node in *log, silent:
+                cluster.signal(node, signal.SIGCONT)
+        assert any(silent["name"] in message for message in told), f"a session was left out, and the client was told {told}"

@@ -379,3 +379,16 @@ def views_of_years_and_of_sums_of_bigints_are_restored_through_a_key():
     years = "CREATE VIEW years AS SELECT id, extract(year FROM t.day) AS y FROM t GROUP BY id, extract(year FROM day)"
     sums = "CREATE VIEW sums AS SELECT c.name, sum(n::bigint) AS total FROM c JOIN o ON o.c = c.id GROUP BY c.id"
     check_restores(f"{DAYS}{CUSTOMERS}{years}; {sums}", "SELECT * FROM years", "SELECT * FROM sums")
+
+
+@sql_case
+def a_view_of_postgresql_replaces_its_placeholder_whatever_its_types():
+    views = """CREATE VIEW v AS SELECT c.name, sum(n)::text::name AS total, pg_typeof(c.id) AS ty FROM c JOIN o ON o.c = c.id GROUP BY c.id;
+        CREATE VIEW above AS SELECT name, total::text, ty::text FROM v"""
+    check_restores(CUSTOMERS + views, "SELECT * FROM above", source=1)
+
+
+@sql_case
+def whole_rows_are_restored_from_postgresql():
+    view = "CREATE VIEW v AS SELECT row_to_json(x)::text AS j, x::text AS t, x IS NULL AS n, ROW(x, 1)::text AS r FROM (SELECT id, name FROM c) x"
+    check_restores(CUSTOMERS + view, "SELECT * FROM v", source=1)
