@@ -57,8 +57,7 @@ enum ElementKind<'a> {
 }
 
 fn may_mix_types(elements: &[Expr]) -> bool {
-    let has_types = elements.iter().any(|element| literal(element).is_none());
-    has_types && !elements.iter().filter(|element| literal(element) != Some(&Value::Null)).map(kind_of).all_equal()
+    !elements.iter().filter(|element| literal(element) != Some(&Value::Null)).map(kind_of).all_equal()
 }
 
 fn kind_of(element: &Expr) -> ElementKind<'_> {
