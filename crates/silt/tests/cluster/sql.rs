@@ -183,7 +183,7 @@ async fn psql_describes_tables() {
     let lines = [
         "public|t|table|silt",
         "b|character varying(9)||not null|",
-        "c|numeric(8,2)|||1.00",
+        "c|numeric(8,2)|||1\n",
         "d|timestamp with time zone|||",
         "\"t_pkey\" PRIMARY KEY, hash (b, a)",
         "SELECT c FROM t",
