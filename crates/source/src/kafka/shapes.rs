@@ -34,6 +34,8 @@ pub(super) struct Forerunner {
     pub columns: Vec<DeclaredColumn>,
     /// If so, Debezium's own list of columns has not changed between the two.
     pub is_of_same_task_run: bool,
+    /// If so, nothing would warn of a default that may be wrong.
+    pub is_topic_shared: bool,
 }
 
 impl DeclaredColumn {
@@ -232,6 +234,7 @@ fn predecessor(
     let former = forerunner.and_then(|it| it.columns.iter().find(|former| former.name == column.name));
     let succession = match former {
         Some(_) if was_there && forerunner.is_some_and(|it| it.is_of_same_task_run) => Succession::Renamed,
+        _ if forerunner.is_some_and(|it| it.is_topic_shared) => Succession::Unknown,
         Some(former) if !was_there && new.default.is_some() && new.default != former.default => Succession::Replaced,
         _ => Succession::Unknown,
     };
@@ -284,6 +287,7 @@ pub(super) fn grown(
                     backfills[at] = None;
                 } else if is_postgres(version) && sent_at < last_live {
                     // It was there before Debezium began to send it, so its default says nothing of older rows.
+                    history.renamed_from = None;
                     backfills[at] = None;
                 } else {
                     history.backfill = known_backfill.or_else(|| sent.default.clone());
@@ -362,7 +366,7 @@ mod tests {
     }
 
     fn after(table: &OriginTable, former: &str, sent: &str) -> OriginTable {
-        let forerunner = Forerunner { columns: declared(former), is_of_same_task_run: true };
+        let forerunner = Forerunner { columns: declared(former), is_of_same_task_run: true, is_topic_shared: false };
         let version = ChangeVersion { log: 1, changed_at_micros: 9, ..ChangeVersion::default() };
         grown(table, &declared(sent), false, &version, Some(&forerunner)).unwrap().unwrap().table
     }

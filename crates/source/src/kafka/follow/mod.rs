@@ -430,7 +430,7 @@ impl<'a> TopicFollower<'a> {
         match self.read_first(index)? {
             TopicChange::Upsert(row) => {
                 if self.topics[place].updates_to_check > 0 {
-                    self.check_older_row(index).boxed().await?;
+                    self.check_older_row(index, &row).boxed().await?;
                 }
                 self.write(place, SentChange::new(None, Some(row))).await?;
             }
@@ -480,6 +480,7 @@ impl<'a> TopicFollower<'a> {
         Ok(last.map_or_else(Forerunner::default, |(_, last)| Forerunner {
             columns: DeclaredColumn::of_record(&last).unwrap_or_default(),
             is_of_same_task_run: last.task_run.is_some() && last.task_run == next.task_run,
+            is_topic_shared: self.topics[reader.place].taken.has_other_tables(next_stamp),
         }))
     }
 

@@ -27,7 +27,8 @@ impl TopicFollower<'_> {
             return;
         }
         columns.note(table, &records.sent_columns, stamp);
-        if stamp.version.is_snapshot && table.topic.has_all_rows && taken.may_begin_anew(stamp) {
+        let may_dispel = snapshot.surplus_rows > 0 && stamp.is_of_one_read && !snapshot.has(stamp);
+        if stamp.version.is_snapshot && table.topic.has_all_rows && (may_dispel || taken.may_begin_anew(stamp)) {
             snapshot.begin(stamp);
         }
         snapshot.note(stamp);
@@ -42,7 +43,7 @@ impl TopicFollower<'_> {
     }
 
     /// An update that comes with its whole old row shows whether that was given the right values for newer columns.
-    pub(super) async fn check_older_row(&mut self, index: usize) -> Result<()> {
+    pub(super) async fn check_older_row(&mut self, index: usize, new: &SentRow) -> Result<()> {
         let reader = &self.readers[index];
         let place = reader.place;
         let table = self.applier.run.source.tables[place].origin.clone();
@@ -73,7 +74,9 @@ impl TopicFollower<'_> {
         for (column, history) in table.topic.columns.iter().enumerate().filter(|(_, it)| is_newer(it)) {
             let Some(added_by) = &history.added_by else { continue };
             let SentValue::Text(text) = &old[column] else { continue };
-            if history.backfill.as_ref().is_some_and(|backfill| text == backfill)
+            // Debezium makes up the old values outside a replica identity, so only one that the new row confirms is believed.
+            if old[column] != new[column]
+                || history.backfill.as_ref().is_some_and(|backfill| text == backfill)
                 || last_change.is_some_and(|last| compare_at_best(&last, added_by) != Ordering::Less)
                 || self.topics[place].updates_to_check < UPDATES_PER_LOOK
             {

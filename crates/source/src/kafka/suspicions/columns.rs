@@ -89,16 +89,12 @@ impl ColumnSuspicions {
     /// PostgreSQL adds columns only at the end, so one that appears amid others was there before, unless it is known to be renamed.
     /// One that took another's place and got its default may have been renamed too.
     fn suspect_new_columns(&mut self, table: &OriginTable, sent: &[usize], is_postgres: bool) {
-        let Some(last_known) =
-            sent.iter().rposition(|&column| self.signs[column] & (sign::SEEN | sign::GONE) == sign::SEEN)
-        else {
-            return;
-        };
+        let last_known = sent.iter().rposition(|&column| self.signs[column] & (sign::SEEN | sign::GONE) == sign::SEEN);
         for (place, &column) in sent.iter().enumerate() {
             let Some(history) = table.topic.columns.get(column).filter(|_| self.signs[column] == 0) else { continue };
             let has_its_default = history.renamed_from.is_some() && history.backfill.is_some();
             let is_renamed = history.renamed_from.is_some() && !history.may_lack_values;
-            if has_its_default || (is_postgres && place < last_known && !is_renamed) {
+            if has_its_default || (is_postgres && Some(place) < last_known && !is_renamed) {
                 self.suspect_older_rows(column);
             }
         }
