@@ -489,6 +489,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Y-53 to Y-56: what a topic does not show](bugs/y-53-what-a-topic-cannot-show.md)
 - [A-393 to A-397: Kafka mirrors across the upgrade](bugs/a-393-kafka-mirrors-across-the-upgrade.md)
 - [Y-57: A snapshot that goes on from its last try empties the table](bugs/y-57-a-resumed-snapshot.md)
+- [A-420 to A-429: gaps and false alarms in a Kafka source's warnings](bugs/a-420-gaps-in-kafka-warnings.md)
 - [Y-41: A new copy of a topic stops at a row that it lacks](bugs/y-41-recopy-stops-at-a-missing-row.md)
 - [Z-1: The editor says "Done" of writes that were rolled back](bugs/z-1-done-but-rolled-back.md)
 - [Z-2: Cancel can end a query that was never shown](bugs/z-2-cancel-hits-a-later-query.md)

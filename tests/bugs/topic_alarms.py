@@ -1,0 +1,197 @@
+"""A Kafka source's `error` must be set while a table differs from its database's, and only then."""
+
+import json
+
+from harness import case, happens, outcome, until
+from source_debezium import LARGE_TEXT
+from source_kafka_unsent import TABLE, following
+from sources import rows, state
+
+
+def alter(*changes):
+    return "; ".join(f"ALTER TABLE t {change}" for change in changes)
+
+
+def expect_right_or_told(it, columns):
+    """An error from before the last step may take five seconds to go."""
+    table = f"(SELECT {columns} FROM t) v"
+    wanted = rows(it.owner, table)
+    if not happens(lambda: rows(it.client, table) == wanted, 8):
+        assert state(it.client)[1], f"it is {state(it.client)}, and has {rows(it.client, table)}, not {wanted}"
+
+
+def expect_no_alarm(it, columns):
+    table = f"(SELECT {columns} FROM t) v"
+    until(lambda: rows(it.client, table) == rows(it.owner, table))
+    assert not happens(lambda: state(it.client)[1], 7), f"the rows are right, but it is {state(it.client)}"
+
+
+def restart_task(it):
+    def senders():
+        return rows(it.owner, "(SELECT pid FROM pg_stat_replication WHERE state = 'streaming') v")
+
+    before = senders()
+    it.connect.ask("POST", "connectors/db/tasks/0/restart")
+    until(lambda: senders() not in ([], before), 120, "the task")
+
+
+def migrate(columns, *steps, script=TABLE):
+    with following(script) as it:
+        it.run("SELECT", *steps)
+        expect_right_or_told(it, columns)
+
+
+@case
+def a_column_that_is_renamed_as_the_one_before_is_dropped_is_right_or_told_of():
+    """A-420"""
+    migrate("id, c", alter("DROP a", "RENAME b TO c"))
+
+
+@case
+def a_column_that_is_renamed_as_the_one_before_is_dropped_is_right_or_told_of_control():
+    migrate("id, c", alter("DROP a"), alter("RENAME b TO c"))
+
+
+NEW_VERSION = f"{alter('ADD cents int')}; UPDATE t SET cents = a * 100"
+
+
+@case
+def a_column_that_takes_the_name_of_a_dropped_one_is_right_or_told_of():
+    """A-421"""
+    migrate("id, a", NEW_VERSION, alter("DROP a", "RENAME cents TO a"))
+
+
+@case
+def a_column_that_takes_the_name_of_a_dropped_one_is_right_or_told_of_control():
+    migrate("id, a", NEW_VERSION, alter("DROP a"), alter("RENAME cents TO a"))
+
+
+@case
+def a_rename_does_not_end_the_warning_about_a_column():
+    """A-422"""
+    migrate("id, x", alter("RENAME z TO y"), alter("RENAME y TO x"))
+
+
+@case
+def a_rename_does_not_end_the_warning_about_a_column_control():
+    migrate("id, x", alter("RENAME z TO x"), "SELECT")
+
+
+WITH_NOTE = f"{TABLE}; {alter('ADD note text')}; UPDATE t SET note = 'kept'"
+
+
+@case
+def a_last_column_that_is_renamed_as_one_of_another_type_is_dropped_is_right_or_told_of():
+    """A-423"""
+    migrate("id, body", alter("DROP z", "RENAME note TO body"), script=WITH_NOTE)
+
+
+@case
+def a_last_column_that_is_renamed_as_one_of_another_type_is_dropped_is_right_or_told_of_control():
+    migrate("id, body", alter("DROP z"), alter("RENAME note TO body"), script=WITH_NOTE)
+
+
+def rename_after(*steps):
+    with following(TABLE) as it:
+        it.run("SELECT", *steps, "UPDATE t SET z = 9")
+        if steps:
+            it.expect_told("t.z")
+            it.mend("id, z")
+        it.run("SELECT", alter("RENAME z TO y"))
+        expect_right_or_told(it, "id, y")
+
+
+@case
+def the_rename_of_a_column_that_has_once_returned_is_right_or_told_of():
+    """A-424"""
+    rename_after(alter("DROP z"), alter("ADD z int"))
+
+
+@case
+def the_rename_of_a_column_that_has_once_returned_is_right_or_told_of_control():
+    rename_after()
+
+
+def rename_large_values(is_restarted):
+    with following(f"CREATE TABLE t (id int PRIMARY KEY, note text, z int); INSERT INTO t VALUES (1, {LARGE_TEXT}, 0)") as it:
+        it.run("SELECT")
+        if is_restarted:
+            restart_task(it)
+        it.owner.execute(f"{alter('RENAME note TO body')}; UPDATE t SET z = 1")
+        until(lambda: outcome(it.client, "SELECT z FROM t WHERE id = 1") == [(1,)] or state(it.client)[0] == "failed")
+        assert state(it.client)[0] != "failed", state(it.client)[1]
+        expect_right_or_told(it, "id, md5(body)")
+
+
+@case
+def a_rename_after_a_restart_of_debezium_does_not_stop_the_source():
+    """A-425"""
+    rename_large_values(is_restarted=True)
+
+
+@case
+def a_rename_after_a_restart_of_debezium_does_not_stop_the_source_control():
+    rename_large_values(is_restarted=False)
+
+
+def update_under(identity):
+    script = "CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL DEFAULT 0); CREATE UNIQUE INDEX i ON t (id, a); INSERT INTO t VALUES (1)"
+    with following(f"{script}; {alter(f'REPLICA IDENTITY {identity}')}") as it:
+        it.run(alter("ADD x int DEFAULT 7"), alter("ALTER x SET NOT NULL", "ALTER x SET DEFAULT 8"), "UPDATE t SET a = 1 WHERE id = 1")
+        expect_no_alarm(it, "id, a, x")
+
+
+@case
+def an_old_row_that_has_only_its_identity_raises_no_alarm():
+    """A-426"""
+    update_under("USING INDEX i")
+
+
+@case
+def an_old_row_that_has_only_its_identity_raises_no_alarm_control():
+    update_under("FULL")
+
+
+def snapshot_amid_deletes(*steps):
+    with following(f"{TABLE}; INSERT INTO t SELECT generate_series(1000, 4000)") as it:
+        until(lambda: rows(it.owner, "pg_stat_replication WHERE state = 'streaming'"), 120, "the end of the snapshot")
+        it.run(*steps)
+        asked = {"type": "blocking", "data-collections": ["public.t"]}
+        it.owner.execute("INSERT INTO signals VALUES ('1', 'execute-snapshot', %s)", [json.dumps(asked)])
+        for id in range(1000, 2000):
+            it.owner.execute(f"DELETE FROM t WHERE id = {id}; SELECT pg_sleep(0.01)")
+        it.run("SELECT")
+        expect_no_alarm(it, "id")
+
+
+@case
+def a_blocking_snapshot_amid_deletes_raises_no_alarm():
+    """A-427"""
+    snapshot_amid_deletes()
+
+
+@case
+def a_blocking_snapshot_amid_deletes_raises_no_alarm_control():
+    snapshot_amid_deletes("SELECT")
+
+
+def route(partitions):
+    script = "CREATE TABLE t (id int PRIMARY KEY, a int, z int) PARTITION BY HASH (id)"
+    script += "".join(f"; CREATE TABLE t{at} PARTITION OF t FOR VALUES WITH (MODULUS {partitions}, REMAINDER {at})" for at in range(partitions))
+    router = {"type": "io.debezium.transforms.ByLogicalTableRouter", "key.enforce.uniqueness": "false"}
+    router |= {"topic.regex": "db.public.t[01]", "topic.replacement": "db.public.t"}
+    settings = {"table.include.list": "public.t[01]", "transforms": "r"} | {f"transforms.r.{name}": value for name, value in router.items()}
+    with following(f"{script}; INSERT INTO t SELECT x, x FROM generate_series(1, 4) x", settings) as it:
+        it.run("SELECT", alter("DROP a"), alter("ADD a int"))
+        expect_right_or_told(it, "id, a")
+
+
+@case
+def a_column_that_returns_to_a_partitioned_table_is_told_of():
+    """A-429"""
+    route(2)
+
+
+@case
+def a_column_that_returns_to_a_partitioned_table_is_told_of_control():
+    route(1)
