@@ -25,6 +25,7 @@ A first version let a copy end before those changes had returned, and with seed 
 | Write buried changes out of turn | After a restart, nothing would show that they had been written. |
 
 **Test.** The cases of Y-41 in `tests/bugs/cases.txt`. Four of them are exact, and one is the simulation.
+The random test then held in 10 runs of 10: three with seed 1, and one each with 23 and with 41 to 46.
 
 **Cost.** After a crash of Connect, up to 200,000 records of each partition are read twice. A half that is truly alone waits 2 s more.
 A change that lies over 100,000 records deep may not be found, and then the old behaviour remains.

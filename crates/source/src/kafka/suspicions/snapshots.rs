@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use silt_core::TableId;
 
-use crate::kafka::stamp::{RecordKind, RecordStamp};
+use crate::kafka::stamp::RecordStamp;
 
 const PARTS: [&str; 5] = ["position", "rows", "ended", "due", "surplus"];
 
@@ -61,13 +61,6 @@ impl RepeatedSnapshot {
             self.rows += 1;
             self.has_ended |= stamp.ends_snapshot;
             self.is_due = true;
-        } else if !stamp.version.is_snapshot
-            && stamp.lsn > 0
-            && stamp.version.position.max(stamp.lsn) < self.position
-            && stamp.kind == RecordKind::Delete
-        {
-            // A snapshot that a signal has asked for is followed by the deletes from just before it.
-            self.surplus_rows = self.surplus_rows.saturating_sub(1);
         }
     }
 
