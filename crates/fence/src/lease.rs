@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::Fence;
 use crate::error::{FenceError, FenceResult, Mismatch};
 use crate::line::{Line, Tidied};
+use crate::probe::CONSENT;
 use crate::rules::{RENEWALS_OF_A_RIVAL, Sightings, judge};
 
 /// For how many intervals the line must stand still.
@@ -103,6 +104,10 @@ async fn acquire(fence: &Fence, mark_at_start: u64) -> FenceResult<Lsn> {
         let snapshot = fence.log.snapshot().await?;
         if snapshot.catalog.line.number >= ours.number + MARKS_OF_A_NEW_LEADER {
             fence.store.until_writable().await?;
+            // The line has begun again, and the consent must not cover a later copy.
+            if first.is_empty() && ours.number > 0 {
+                fence.store.delete(&[CONSENT.into()]).await?;
+            }
             return Ok(snapshot.lsn);
         }
         fence.cover(snapshot.lsn.next()).await?;

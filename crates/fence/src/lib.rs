@@ -27,6 +27,7 @@ mod rules;
 mod store_check;
 mod takeover;
 mod turns;
+mod wholeness;
 mod witness;
 
 use std::sync::Arc;

@@ -3,15 +3,12 @@
 //! No read can tell a store from a fresh copy of it, or from a mirror. So a node puts a *probe* under a random name, and asks
 //! the witnesses to look for it. The [rules](crate::rules) count their votes.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Role};
 use silt_core::object::Publisher;
 use silt_core::{Epoch, Error, Lsn, NodeName, ObjectName, Result};
-use silt_delta::checkpoint::Manifest;
 use silt_host::Host;
 use silt_host::rpc::Request;
 use silt_store::Store;
@@ -21,6 +18,7 @@ use crate::Fence;
 use crate::error::{Doubt, FenceError, FenceResult};
 use crate::line::Line;
 use crate::rules::{Grounds, Sightings, judge};
+use crate::wholeness::check_whole;
 use crate::witness::{self, Hearing, LookFor, SECOND_LOOK_AFTER};
 
 /// How long a node that may be a writer is waited for, before the others decide without it.
@@ -162,22 +160,6 @@ impl Fence {
             is_first_try = false;
         }
     }
-}
-
-/// A store that `has_moved` must have the past too, since its operator is about to discard the original.
-async fn check_whole(store: &Store, catalog: &Catalog, has_moved: bool) -> Result<()> {
-    let mut needed = BTreeSet::from_iter(catalog.file_objects().cloned());
-    let unsaved = catalog.of_departed(catalog.history.departed.values().map(|it| &**it).filter(|_| has_moved));
-    needed.extend(unsaved.file_objects().cloned());
-    let kept = catalog.history.manifests().filter(|_| has_moved);
-    for checkpoint in catalog.checkpoint.iter().chain(kept).unique_by(|it| &it.manifest).collect_vec() {
-        // The output of its open jobs does not count, since they may have been aborted and collected.
-        let manifest = Manifest::read(store, checkpoint).await?;
-        needed.extend(manifest.state.catalog.file_objects().chain(manifest.packs()).cloned());
-    }
-    // A listing would also have to pass every object that was ever deleted, if the bucket keeps versions.
-    let missing = store.first_missing(&Vec::from_iter(needed)).await?;
-    missing.map_or(Ok(()), |name| Err(Error::corrupt(format!("{name} is missing"))))
 }
 
 /// Only an operator, or a node that is away, can settle it. So the next try can wait.

@@ -18,8 +18,8 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fmt, fs};
 
 use async_trait::async_trait;
@@ -38,14 +38,15 @@ use silt_host::Random;
 const DRAFT_PREFIX: &str = "draft#";
 /// Where files cannot be locked, a draft this old was left by a process that died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(crate) struct FolderStore {
     root: Root,
     files: LocalFileSystem,
     unsynced: Arc<Unsynced>,
-    /// Abandoned drafts go with the first put. Until then this may be the wrong store, in which nothing is to change.
-    sweep: Arc<Once>,
+    /// When abandoned drafts were last removed. Only a put does that, since nothing is to change in the wrong store.
+    swept_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Debug)]
@@ -97,8 +98,17 @@ impl FolderStore {
             files: LocalFileSystem::new_with_prefix(&root.path)?.with_automatic_cleanup(true),
             root,
             unsynced: Arc::default(),
-            sweep: Arc::new(Once::new()),
+            swept_at: Mutex::default(),
         })
+    }
+
+    fn takes_a_sweep(&self) -> bool {
+        let mut swept_at = self.swept_at.lock();
+        let is_due = swept_at.is_none_or(|at| at.elapsed() >= SWEEP_INTERVAL);
+        if is_due {
+            *swept_at = Some(Instant::now());
+        }
+        is_due
     }
 
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
@@ -164,11 +174,13 @@ impl ObjectStore for FolderStore {
         if matches!(options.mode, PutMode::Update(_)) {
             return self.unsupported("replacing one version");
         }
-        let (root, unsynced, sweep) = (self.root.clone(), self.unsynced.clone(), self.sweep.clone());
+        let (root, unsynced, sweeps) = (self.root.clone(), self.unsynced.clone(), self.takes_a_sweep());
         let target = self.files.path_to_filesystem(location)?;
         let put = move || {
             root.check_mounted()?;
-            sweep.call_once(|| remove_abandoned_drafts(&root.path));
+            if sweeps {
+                remove_abandoned_drafts(&root.path);
+            }
             let created = create(&root.path, &target, &payload, &options.mode, &unsynced)?;
             root.check_mounted().map(|()| created)
         };

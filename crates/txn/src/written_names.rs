@@ -12,22 +12,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, Table};
-use silt_core::{Column, Error, RelationName, Result};
+use silt_core::{Column, ColumnId, Error, RelationName, Result};
 use silt_log::Ddl;
 
 #[derive(Default)]
 pub(crate) struct WrittenNames {
-    /// Each table as it was at the last write under its name.
-    tables: BTreeMap<RelationName, Arc<Table>>,
+    tables: BTreeMap<RelationName, NameMeanings>,
     /// What each change to those replaced, in order.
-    undo: Vec<(RelationName, Option<Arc<Table>>)>,
+    undo: Vec<(RelationName, Option<NameMeanings>)>,
 }
 
 impl WrittenNames {
     pub fn note(&mut self, table: &Arc<Table>) {
         let is_shared = !Ddl::is_alias(table.id) && !table.name.is_temporary();
-        if is_shared && self.tables.get(&table.name).is_none_or(|then| then.schema.version != table.schema.version) {
-            self.undo.push((table.name.clone(), self.tables.insert(table.name.clone(), table.clone())));
+        let then = self.tables.get(&table.name);
+        if is_shared && then.is_none_or(|then| then.table.schema.version != table.schema.version) {
+            let mut columns = then.map(|then| then.columns.clone()).unwrap_or_default();
+            columns.extend(table.schema.columns.iter().map(|column| (column.name.clone(), column.id)));
+            let meanings = NameMeanings { table: table.clone(), columns };
+            self.undo.push((table.name.clone(), self.tables.insert(table.name.clone(), meanings)));
         }
     }
 
@@ -51,7 +54,7 @@ impl WrittenNames {
     /// Fails if this table's name, or that of a column, meant another one in an earlier write.
     pub fn check(&self, table: &Table) -> Result<()> {
         match self.tables.get(&table.name) {
-            Some(then) if !means_the_same(then, table) => Err(Error::retry(format!(
+            Some(then) if !then.hold_in(table) => Err(Error::retry(format!(
                 "{} or one of its columns was replaced after this transaction wrote it; nothing was written",
                 table.name
             ))),
@@ -62,9 +65,14 @@ impl WrittenNames {
     /// Checks the tables that the transaction's own DDL has changed, and forgets the names to which it has given another meaning.
     pub fn follow_own_ddl(&mut self, before: &Catalog, after: &Catalog) -> Result<()> {
         let tables = self.tables.keys().filter_map(|name| Some((before.table_named(name)?, after.table_named(name))));
-        for (old, new) in Vec::from_iter(tables.filter(|(old, new)| new.is_none_or(|new| !Arc::ptr_eq(old, new)))) {
+        let is_changed = |&(old, new): &(&Arc<Table>, Option<&Arc<Table>>)| {
+            new.is_none_or(|new| !Arc::ptr_eq(old, new))
+                || before.access.relation(&old.name) != after.access.relation(&old.name)
+                || before.annotations.get(&old.name) != after.annotations.get(&old.name)
+        };
+        for (old, new) in Vec::from_iter(tables.filter(is_changed)) {
             self.check(old)?;
-            if new.is_none_or(|new| !means_the_same(&self.tables[&old.name], new)) {
+            if new.is_none_or(|new| !self.tables[&old.name].hold_in(new)) {
                 self.undo.push((old.name.clone(), self.tables.remove(&old.name)));
             }
         }
@@ -72,10 +80,18 @@ impl WrittenNames {
     }
 }
 
-fn means_the_same(then: &Table, now: &Table) -> bool {
-    let has_traded = |column: &Column| {
-        now.schema.column(column.id).is_none_or(|it| it.name != column.name)
-            && now.schema.columns.iter().any(|it| it.name == column.name)
-    };
-    then.id == now.id && (then.schema.version == now.schema.version || !then.schema.columns.iter().any(has_traded))
+/// What a table's name meant, and what each name of a column has meant at any write of it.
+#[derive(Clone)]
+struct NameMeanings {
+    /// As it was at the last write.
+    table: Arc<Table>,
+    columns: BTreeMap<String, ColumnId>,
+}
+
+impl NameMeanings {
+    fn hold_in(&self, now: &Table) -> bool {
+        let has_traded = |column: &Column| self.columns.get(&*column.name).is_some_and(|&then| then != column.id);
+        self.table.id == now.id
+            && (self.table.schema.version == now.schema.version || !now.schema.columns.iter().any(has_traded))
+    }
 }

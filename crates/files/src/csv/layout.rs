@@ -61,7 +61,15 @@ pub struct CsvLayout {
 struct LayoutTrial {
     layout: CsvLayout,
     is_even: bool,
-    has_stray_quotes: bool,
+    stray_quotes: StrayQuotes,
+}
+
+/// The quotes within fields that are not quoted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum StrayQuotes {
+    None,
+    Paired,
+    Unpaired,
 }
 
 impl CsvLayout {
@@ -106,8 +114,13 @@ impl CsvLayout {
         let names_columns = |trial: &LayoutTrial| {
             target.is_some_and(|target| trial.layout.header.iter().all(|name| target.wanted(name, |_| false).is_some()))
         };
+        // Fields may have quotes of their own, so those count against the usual delimiter only if it parts a pair.
+        let respects_quotes = |it: &LayoutTrial| {
+            it.stray_quotes
+                <= if it.layout.dialect.delimiter == first { StrayQuotes::Paired } else { StrayQuotes::None }
+        };
         let tests: [&dyn Fn(&LayoutTrial) -> bool; 5] =
-            [&fits, &|it| it.layout.width(options) > 1, &|it| it.is_even, &names_columns, &|it| !it.has_stray_quotes];
+            [&fits, &|it| it.layout.width(options) > 1, &|it| it.is_even, &names_columns, &respects_quotes];
         for test in tests {
             if trials.len() > 1 && trials.iter().any(test) {
                 trials.retain(test);
@@ -226,24 +239,29 @@ impl LayoutTrial {
             at += taken;
         }
         let mut layout = CsvLayout { dialect: reader.dialect, rows_start: at, header, width: 0 };
-        let mut has_stray_quotes = false;
+        let mut stray_quotes = StrayQuotes::None;
         for _ in 0..SAMPLE_RECORDS {
             let rest = &sample[at..];
             match reader.take(rest, is_whole) {
                 Ok(0) => break,
                 Ok(taken) => at += taken,
-                Err(_) => return Ok(Self { layout, is_even: false, has_stray_quotes }),
+                Err(_) => return Ok(Self { layout, is_even: false, stray_quotes }),
             }
-            has_stray_quotes |=
-                reader.fields(rest).any(|it| !it.is_quoted && quote.is_some_and(|quote| it.text.contains(&quote)));
+            for field in reader.fields(rest).filter(|it| !it.is_quoted) {
+                stray_quotes = stray_quotes.max(match field.text.iter().filter(|&&byte| Some(byte) == quote).count() {
+                    0 => StrayQuotes::None,
+                    count if count % 2 == 0 => StrayQuotes::Paired,
+                    _ => StrayQuotes::Unpaired,
+                });
+            }
             if layout.width == 0 && !reader.is_blank(rest) {
                 layout.width = reader.width();
                 layout.dialect = reader.dialect;
             }
             if reader.is_row(rest, layout.width(options)).is_err() {
-                return Ok(Self { layout, is_even: false, has_stray_quotes });
+                return Ok(Self { layout, is_even: false, stray_quotes });
             }
         }
-        Ok(Self { layout, is_even: true, has_stray_quotes })
+        Ok(Self { layout, is_even: true, stray_quotes })
     }
 }

@@ -134,7 +134,7 @@ pub(super) async fn remove(loader: TableLoader, task: RemoveDuplicates) -> Resul
     let Context { host, store, .. } = &loader.context;
     let RemoveDuplicates { shape, file, losers } = task;
     let dead = async {
-        let bytes = store.get_extent(&losers.extent).await?;
+        let bytes = super::read_back(store, &losers.extent).await?;
         Ok(DeleteBitmap::decode(&bytes, PartId::File(file.id), &losers)?.dead)
     };
     let run = file_run(store.clone(), host.cores.clone(), shape.schema.clone(), &file, dead).await?;
@@ -200,7 +200,7 @@ async fn copy_to_disk(context: &Context, indexes: Vec<&KeyIndex>) -> Result<Vec<
                 Extent { object: index.object.clone(), bytes: start..index.size_bytes.min(start + READ_BYTES) };
             let file = file.clone();
             reads.push(async move {
-                let bytes = store.get_extent(&extent).await?;
+                let bytes = super::read_back(store, &extent).await?;
                 host.cores.spill(move || file.write_at(offset + start, &bytes).map_err(Error::of_spill)).await
             });
         }

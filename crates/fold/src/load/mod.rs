@@ -47,3 +47,11 @@ impl TableLoader {
         routes.on(self, duplicates::remove);
     }
 }
+
+/// Reads what this load has itself put. If that is gone, its writer may have had another store, and another try makes it again.
+async fn read_back(store: &silt_store::Store, extent: &silt_core::Extent) -> Result<bytes::Bytes> {
+    store.get_extent(extent).await.map_err(|error| match error.kind {
+        silt_core::ErrorKind::Corrupt => silt_core::Error::retry(error.message),
+        _ => error,
+    })
+}

@@ -251,7 +251,7 @@ impl TableLoader {
         let reads = stream::iter(parcels).map(move |ShuffleParcel { extent, size }| {
             let (store, cores) = (context.store.clone(), context.host.cores.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {
-                let bytes = store.get_extent(&extent).await?;
+                let bytes = super::read_back(&store, &extent).await?;
                 let batch = cores.background(move || decode(&bytes)).await?;
                 if batch.len() != size.rows as usize {
                     return Err(Error::corrupt(format!("a parcel of {} has the wrong number of rows", extent.object)));

@@ -366,7 +366,10 @@ impl<'a> Relations<'a> {
                 if let Some(error) = refusal.or(self.failed.borrow().get(name)) {
                     return Err(error.clone());
                 }
+                let roles = scope.present.as_ref().map(|now| [&scope.catalog.access, &now.access].map(Arc::clone));
+                let of_reader = self.session.roles_then_and_now.replace(roles);
                 let plan = self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query);
+                self.session.roles_then_and_now.replace(of_reader);
                 let plan =
                     plan.inspect_err(|error| _ = self.failed.borrow_mut().insert(name.clone(), error.clone()))?;
                 view_of(if view.hides_rows() { barriers::around(plan) } else { plan })

@@ -68,9 +68,24 @@ fn changed_since() -> Error {
     denied("permission denied: a view asks about a role or a right that has changed since the snapshot")
 }
 
+/// What the role that has this name now was called in an older snapshot, whose rows and catalogs know it only so.
+pub(crate) fn former_role_name(name: &str, then: &Access, now: &Access) -> Result<String> {
+    match now.find(name).and_then(|(role, _)| then.roles.get(&role)) {
+        Some(role) => Ok(role.name.to_string()),
+        None if then.find(name).is_some_and(|(other, _)| now.roles.contains_key(&other))
+            && now.find(name).is_some() =>
+        {
+            Err(changed_since())
+        }
+        None => Ok(name.to_owned()),
+    }
+}
+
 /// Refuses a user's view the table `silt.<table>` of an older snapshot, if that would now say something else of the reader's rights.
 pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, settings: &QuerySettings) -> Result<()> {
-    let shows_rights = matches!(table, "roles" | "role_members" | "grants" | "relations" | "columns" | "constraints");
+    let shows_relations = matches!(table, "grants" | "relations" | "columns" | "constraints");
+    let shows_schemas = matches!(table, "grants" | "schemas");
+    let shows_rights = shows_relations || shows_schemas || matches!(table, "roles" | "role_members");
     if !shows_rights || now.access.is_superuser(settings.role) {
         return Ok(());
     }
@@ -84,12 +99,18 @@ pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, set
                 .get(&role)
                 .map(|it| (&it.name, it.is_superuser, it.can_create_roles, it.inherits, &it.member_of))
         });
-        let is_regranted = |name| {
-            let [old, new] =
-                both.map(|access| access.relation(name)).map(|acl| (acl.owner == role, acl.grants.get(&role)));
-            old != new && now.names.contains_key(name)
+        let differ = |acls: [&Acl; 2]| {
+            let [old, new] = acls.map(|acl| (acl.owner == role, acl.grants.get(&role)));
+            old != new
         };
-        if old != new || (table == "grants" && then.names.keys().any(is_regranted)) {
+        let is_regranted = |name| differ(both.map(|access| access.relation(name))) && now.names.contains_key(name);
+        let mut schemas = then.access.other_schemas.keys().filter(|&name| now.access.other_schemas.contains_key(name));
+        let is_schema_regranted = differ(both.map(|access| &access.public_schema))
+            || schemas.any(|name| differ(both.map(|access| access.schema(name))));
+        if old != new
+            || (shows_schemas && is_schema_regranted)
+            || (shows_relations && then.names.keys().any(is_regranted))
+        {
             return Err(changed_since());
         }
     }

@@ -277,6 +277,13 @@ async fn idle_cursors_give_up_the_budget_that_another_query_keeps_asking_for() {
     let answer = eventually("the cursors to make room", async || try_rows(&client, larger).await.ok()).await;
     assert_eq!(answer, ["99999|w9w8"]);
     // Each cursor has a timer of its own, so any of them may be the first to go, and then there is room.
-    let fetches = readers.iter().map(|reader| is_refused(reader, "FETCH 200000 FROM c"));
-    assert!(futures::future::join_all(fetches).await.contains(&true));
+    let mut has_one_given_up = false;
+    for reader in &readers {
+        if let Err(error) = try_rows(reader, "FETCH 200000 FROM c").await {
+            let error = error.as_db_error().unwrap();
+            assert_eq!(error.code().code(), "53000");
+            has_one_given_up |= error.message().contains("this unread result");
+        }
+    }
+    assert!(has_one_given_up);
 }

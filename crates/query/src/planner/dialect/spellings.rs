@@ -1,6 +1,6 @@
 //! PostgreSQL's spellings that DataFusion lacks, or reads with another meaning, respelled in the syntax tree.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
     TableFactor, UnaryOperator, Value, VisitorMut,
 };
 use itertools::Itertools;
+use silt_core::access::Access;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_exec::settings::QuerySettings;
@@ -43,11 +44,13 @@ pub(crate) struct SessionInputs {
     pub settings: Arc<QuerySettings>,
     statement: Arc<StatementValues>,
     pub was_asked: Cell<bool>,
+    /// The roles of an older snapshot and of the present, while a user's view of that snapshot is planned.
+    pub roles_then_and_now: RefCell<Option<[Arc<Access>; 2]>>,
 }
 
 impl SessionInputs {
     pub fn new(settings: Arc<QuerySettings>, statement: Arc<StatementValues>) -> Self {
-        Self { settings, statement, was_asked: Cell::new(false) }
+        Self { settings, statement, was_asked: Cell::new(false), roles_then_and_now: RefCell::default() }
     }
 
     fn settings(&self) -> &QuerySettings {
@@ -58,6 +61,14 @@ impl SessionInputs {
     fn current_user(&self) -> Option<&str> {
         let chosen = self.settings().variable("role").filter(|&role| role != "none");
         chosen.or(self.settings.variable("session_authorization"))
+    }
+
+    fn role_name(&self, name: Option<&str>) -> Result<Option<String>> {
+        let in_its_time = |name| match &*self.roles_then_and_now.borrow() {
+            Some([then, now]) => crate::system::former_role_name(name, then, now),
+            None => Ok(name.to_owned()),
+        };
+        name.map(in_its_time).transpose()
     }
 
     /// The time that a function of this name gives.
@@ -280,8 +291,12 @@ impl Dialect<'_> {
         }
         let variable = |name: &str| self.session.settings().variable(&name.to_lowercase()).map(string);
         Ok(match &*last_name(&function.name) {
-            "current_user" | "user" | "current_role" => self.session.current_user().map(string),
-            "session_user" => variable("session_authorization"),
+            "current_user" | "user" | "current_role" => {
+                self.session.role_name(self.session.current_user())?.map(string)
+            }
+            "session_user" => {
+                self.session.role_name(self.session.settings().variable("session_authorization"))?.map(string)
+            }
             "current_database" | "current_catalog" => Some(string(crate::DATABASE)),
             // It may be written without parentheses.
             "current_schema" => Some(call("current_schema", [])),
