@@ -85,6 +85,7 @@ Many early figures come from a machine that was busy with other work, and say so
 **Keeping the promises**
 - [A snapshot that outlasts its replicas](lasting-snapshots.md)
 - [One fence, and nodes that the simulation can run](one-fence.md), and [listing a bucket that keeps versions](delete-markers.md)
+- [Tests that fail now and then](flaky-tests.md)
 - [Formats that cannot change unnoticed](format-versions.md)
 - [Roles, passwords and TLS](security.md)
 - [An independent review of the security page](security-review.md)
@@ -490,6 +491,16 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-393 to A-397: Kafka mirrors across the upgrade](bugs/a-393-kafka-mirrors-across-the-upgrade.md)
 - [Y-57: A snapshot that goes on from its last try empties the table](bugs/y-57-a-resumed-snapshot.md)
 - [A-420 to A-429: gaps and false alarms in a Kafka source's warnings](bugs/a-420-gaps-in-kafka-warnings.md)
+- [A-430: A copy of the store that has half of a file is taken for whole](bugs/a-430-half-a-file.md)
+- [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)
+- [A-432: A `REVOKE` does not hold in the past of a view that reads `information_schema`](bugs/a-432-rights-in-information-schema.md)
+- [A-433: A copy that lacks `restores/` becomes the store](bugs/a-433-a-copy-without-restores.md)
+- [A-436: A `GRANT` goes to a table that was swapped in](bugs/a-436-a-grant-after-a-swap.md)
+- [A-437: A write between two renames hides a swap of columns](bugs/a-437-a-write-between-renames.md)
+- [A-438: The draft of a killed query node stays in the store](bugs/a-438-a-draft-stays.md)
+- [A-439: A consent to an incomplete store covers later copies too](bugs/a-439-an-old-consent.md)
+- [A-440: A load gets `XX001` if a worker's endpoint leads to a copy](bugs/a-440-a-shuffle-in-a-copy.md)
+- [A-441: One quote makes `COPY` divide a file of tabs at its commas](bugs/a-441-a-quote-picks-the-delimiter.md)
 - [Y-41: A new copy of a topic stops at a row that it lacks](bugs/y-41-recopy-stops-at-a-missing-row.md)
 - [Z-1: The editor says "Done" of writes that were rolled back](bugs/z-1-done-but-rolled-back.md)
 - [Z-2: Cancel can end a query that was never shown](bugs/z-2-cancel-hits-a-later-query.md)

@@ -4,7 +4,7 @@
 
 **Cause.** A log node that is stopped in the middle of a put leaves a draft, which the test's copy then had. Opening a folder removed abandoned drafts, before anything showed whose it was. By reading, a log node's check for conditional puts could also leave a draft there. Our first guess, that marks without a witness had let the old copy pass, showed in no run.
 
-**Fix.** Drafts are removed at the first put, and a log node checks for conditional puts only in a store that has passed.
+**Fix.** Only a put removes drafts, and a log node checks for conditional puts only in a store that has passed.
 
 **Test.** That test now leaves a draft in each wrong store, and passed 192 of 192 runs. A unit test covers the sweep.
 

@@ -1,0 +1,11 @@
+# A-433: A copy that lacks `restores/` becomes the store
+
+**How it showed.** An independent test of the fixes of stores, by a model, moved a restored cluster to a copy that ended after `line/`. A later restore in place failed.
+
+**Cause.** The check of a moved store did not ask for the records of restores.
+
+**Fix.** It asks for those of the last restore, which a copy in order of name comes to last. Nothing lists what `revoked/` should have, so that is not checked.
+
+**Test.** Its cases in `tests/bugs/incomplete_copies.py`.
+
+**Cost.** Two requests at a move.
