@@ -41,7 +41,7 @@ pub(crate) async fn check_whole(store: &Store, catalog: &Catalog, has_moved: boo
         // The output of its open jobs does not count, since they may have been aborted and collected.
         let manifest = Manifest::read(store, checkpoint).await?;
         needed.add_files(&manifest.state.catalog);
-        needed.add_extents(manifest.tablets.values().flat_map(|it| it.spans.iter().flatten()).map(|span| &span.extent));
+        needed.add_extents(manifest.pack_extents());
     }
     if has_moved && catalog.restores() > 0 {
         needed.add(&ObjectName::origin(catalog.restores()), 1);

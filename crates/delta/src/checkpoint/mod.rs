@@ -221,7 +221,11 @@ impl Manifest {
 
     /// The pack of each span.
     pub fn packs(&self) -> impl Iterator<Item = &ObjectName> {
-        self.streams().flat_map(|(_, spans)| spans).map(|span| &span.extent.object)
+        self.pack_extents().map(|extent| &extent.object)
+    }
+
+    pub fn pack_extents(&self) -> impl Iterator<Item = &silt_core::Extent> {
+        self.streams().flat_map(|(_, spans)| spans).map(|span| &span.extent)
     }
 
     pub(crate) fn streams(&self) -> impl Iterator<Item = (Stream, &[PackSpan])> {

@@ -28,7 +28,10 @@ mod shuffle;
 mod tasks;
 mod write;
 
+use bytes::Bytes;
+use silt_core::{Error, ErrorKind, Extent, Result};
 use silt_host::rpc::Routes;
+use silt_store::Store;
 
 pub use self::shuffle::{ShuffleObject, ShuffleTarget, ShuffleWriter};
 pub use self::tasks::{LoadTask, TableLoader};
@@ -49,9 +52,9 @@ impl TableLoader {
 }
 
 /// Reads what this load has itself put. If that is gone, its writer may have had another store, and another try makes it again.
-async fn read_back(store: &silt_store::Store, extent: &silt_core::Extent) -> Result<bytes::Bytes> {
+async fn read_back(store: &Store, extent: &Extent) -> Result<Bytes> {
     store.get_extent(extent).await.map_err(|error| match error.kind {
-        silt_core::ErrorKind::Corrupt => silt_core::Error::retry(error.message),
+        ErrorKind::Corrupt => Error::retry(error.message),
         _ => error,
     })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::ScalarUDF;
-use silt_core::access::{Access, Acl, Privileges, RoleId, denied};
+use silt_core::access::{Access, Acl, Object, Privileges, RoleId, denied};
 use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -90,6 +90,9 @@ pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, set
         return Ok(());
     }
     let both = [&then.access, &now.access];
+    let [old, new] = both.map(|it| it.objects().filter(|it| shows_schemas && !matches!(it, Object::Relation(_))));
+    let lasting = Vec::from_iter(new);
+    let schemas = Vec::from_iter(old.filter(|schema| lasting.contains(schema)));
     let login = settings.login.map(|it| it.role).filter(|&it| !now.access.is_superuser(it));
     let is_held = |role: &RoleId| login.iter().chain([&settings.role]).any(|&it| then.access.may_become(it, *role));
     for role in then.access.roles.keys().copied().filter(is_held).chain([settings.role, RoleId::PUBLIC]) {
@@ -104,13 +107,8 @@ pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, set
             old != new
         };
         let is_regranted = |name| differ(both.map(|access| access.relation(name))) && now.names.contains_key(name);
-        let mut schemas = then.access.other_schemas.keys().filter(|&name| now.access.other_schemas.contains_key(name));
-        let is_schema_regranted = differ(both.map(|access| &access.public_schema))
-            || schemas.any(|name| differ(both.map(|access| access.schema(name))));
-        if old != new
-            || (shows_schemas && is_schema_regranted)
-            || (shows_relations && then.names.keys().any(is_regranted))
-        {
+        let is_schema_regranted = schemas.iter().any(|schema| differ(both.map(|access| access.acl(schema))));
+        if old != new || is_schema_regranted || (shows_relations && then.names.keys().any(is_regranted)) {
             return Err(changed_since());
         }
     }
