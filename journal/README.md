@@ -427,6 +427,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-352: Dropping a damaged table frees no checkpoint while an old transaction is open](bugs/a-352-a-pin-needs-a-dropped-table.md)
 - [A-353: A query of a damaged snapshot gets `40001` for ever](bugs/a-353-a-damaged-snapshot-is-too-old.md)
 - [A-354: A clone whose snapshot ends meanwhile reports damage](bugs/a-354-a-clone-reports-false-damage.md)
+- [A-450: A weekly backup is refused once it has begun together with an hourly one](bugs/a-450-two-backups-share-a-checkpoint.md)
+- [A-451: A fold, or a `VACUUM FULL` (A-452), makes a quiet damaged table stop checkpoints](bugs/a-451-a-quiet-damaged-table.md)
+- [A-453: After a restore in place, a cluster is told that it never had its own last backup](bugs/a-453-an-offer-is-lost-with-the-log.md)
 - [A-390: An `ALTER TABLE` that rewrites a table counts as its last `TRUNCATE`](bugs/a-390-a-rewrite-passes-for-a-truncation.md)
 - [A-391: Any copy of a cluster passes for the author of the backups of `1cfe6aed`](bugs/a-391-an-upgraded-copy.md)
 - [A-392: A table that `1cfe6aed` undropped can be undropped again by its former owner](bugs/a-392-undropped-before-the-upgrade.md)

@@ -69,7 +69,7 @@ def dropping_a_damaged_table_frees_checkpoints_beside_an_open_snapshot():
 
 
 def read_the_past_without(pattern, statements):
-    with Cluster(*SMALL, "--set", RARE_CHECKPOINTS) as cluster:
+    with Cluster(*SMALL, "--set", f"{RARE_CHECKPOINTS},fold.horizon_lag=100ms,fold.scheduler_interval=50ms,log.report_interval=50ms") as cluster:
         db = cluster.connect()
         run(db, TABLE, "INSERT INTO t VALUES (1)", "CHECKPOINT", "INSERT INTO t VALUES (2)", "CREATE SNAPSHOT old")
         lost = glob.glob(f"{cluster.dir}/store/**/{pattern}", recursive=True)

@@ -18,6 +18,12 @@ const MAX_SKIPPED: u64 = 1 << 30;
 pub fn keep_only(history: &mut KeptHistory, whole: &BTreeSet<ObjectName>) {
     let is_whole = |kept: &Checkpoint| whole.contains(&kept.manifest);
     let old = history.clone();
+    // A backup that was still copying may have committed since, and its offer is lost with the log.
+    for (text, name) in old.names.iter().filter(|(text, _)| Borrower::has_named(text)) {
+        if let Some(kept) = old.kept_by(name).filter(|kept| !history.offered.contains_key(&kept.checkpoint.lsn)) {
+            history.offer(&format!("{text}, unfinished"), &kept.checkpoint);
+        }
+    }
     // A name without a checkpoint is waiting for the one that is being restored.
     let stays = |(text, name): &(String, SnapshotName)| {
         let is_lent = name.expiry.is_some() && Borrower::has_named(text);

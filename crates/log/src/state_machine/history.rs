@@ -59,6 +59,12 @@ impl StateMachine {
             HistoryCommand::Offer { name } => {
                 let kept = self.catalog.history.kept_by(find(&name)?);
                 let kept = kept.ok_or_else(|| Error::retry(format!("snapshot \"{name}\" has not been taken yet")))?;
+                // Backups to several places may share a checkpoint, which the more frequent one's later offers must not push out.
+                let name = match self.catalog.history.offered.get(&kept.checkpoint.lsn) {
+                    Some((others, _)) if others.contains(&name) => others.clone(),
+                    Some((others, _)) => format!("{others}, {name}"),
+                    None => name,
+                };
                 HistoryEdit::Offer { name, checkpoint: kept.checkpoint.clone() }
             }
             HistoryCommand::NoteBackup { name } => {
