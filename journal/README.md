@@ -430,6 +430,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-450: A weekly backup is refused once it has begun together with an hourly one](bugs/a-450-two-backups-share-a-checkpoint.md)
 - [A-451: A fold, or a `VACUUM FULL` (A-452), makes a quiet damaged table stop checkpoints](bugs/a-451-a-quiet-damaged-table.md)
 - [A-453: After a restore in place, a cluster is told that it never had its own last backup](bugs/a-453-an-offer-is-lost-with-the-log.md)
+- [A-454: A lost delta node's tablets overfill the others' disks](bugs/a-454-survivors-disks-are-overfilled.md)
 - [A-390: An `ALTER TABLE` that rewrites a table counts as its last `TRUNCATE`](bugs/a-390-a-rewrite-passes-for-a-truncation.md)
 - [A-391: Any copy of a cluster passes for the author of the backups of `1cfe6aed`](bugs/a-391-an-upgraded-copy.md)
 - [A-392: A table that `1cfe6aed` undropped can be undropped again by its former owner](bugs/a-392-undropped-before-the-upgrade.md)
