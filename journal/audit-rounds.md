@@ -2,6 +2,38 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The seventeenth round
+
+Three independent testers, all models, tried `b0f37f44`. Each checker caught a planted fault. The machine's load was 125 to 340.
+
+| part | what ran | found | of those, not in `1cfe6aed` |
+|---|---|---|---|
+| Disks, the store and budgets | 7,828 requests of its own, through 36 faults, 381 lost objects and 10 wipes; 99,775 of the audit's, through 19 faults | A-350 to A-357 | 2 |
+| PostgreSQL and MySQL sources | 109,305 transactions and 13,890 checked snapshots, through 203 faults and events | A-370 to A-384 | 3 |
+| The upgrade, undo and backups | 26,208 statements and 44,576 transactions, through 59 faults, with 35 backups and 9 restores | A-390 to A-397 | 2 |
+
+No run under faults lost an acknowledged write. The first tester's record covered only part of the promises. It left out sources, backups, upgrades, erasure, pools, zones, the console and most of security.
+
+Five others then attacked the fixes, of which they had written none.
+
+| fixes | found | left out |
+|---|---|---|
+| PostgreSQL and MySQL sources | A-410 to A-415 | A-301, A-342 and A-344. |
+| Kafka sources | A-420 to A-429 | Y-41, Y-50, Y-51, C-32 and A-341 were mostly only read. |
+| Stores, and A-290 to A-325 but for sources | A-430 to A-441 | R-4, A-291 and A-295 were only read. |
+| Checkpoints, backups and budgets | XXX | YYY |
+| Lists, dumps and the history of queries | A-470 to A-476 | O-143, A-232, A-209 and C-13. |
+
+The fixes of what those five found have not been attacked. These leads have no case:
+
+- A new `silt backup` of a cluster that still runs `1cfe6aed` writes an entry that the old release cannot read.
+- After a restore in place, five of seven old nodes that had been paused were still running 72 s later.
+- `UNDROP` fails under both names after `ALTER SCHEMA … RENAME`. After `TRUNCATE`, and then `TRUNCATE; INSERT; DROP` in one transaction, it gives the inserted rows.
+- `INSERT INTO archive SELECT … FROM t`, a swap of `t` by another session, and `DELETE FROM t` commits against the other table.
+- `numeric = ANY (real[])` rounds its subject if the array is computed, and `text = ANY (ARRAY[char, name, text])` misses a trailing space.
+- By reading, a MySQL source of `1cfe6aed` compares no rows if its server restarts during the upgrade itself.
+- A dump of PostgreSQL's fails at `setval` for a `SERIAL` whose default was dropped.
+
 ## The sixteenth round
 
 Three independent testers tried `1cfe6aed` as its users would. Each first showed that its checker caught planted faults.
