@@ -21,7 +21,7 @@ Five others then attacked the fixes, of which they had written none.
 | PostgreSQL and MySQL sources | A-410 to A-415 | A-301, A-342 and A-344. |
 | Kafka sources | A-420 to A-429 | Y-41, Y-50, Y-51, C-32 and A-341 were mostly only read. |
 | Stores, and A-290 to A-325 but for sources | A-430 to A-441 | R-4, A-291 and A-295 were only read. |
-| Checkpoints, backups and budgets | XXX | YYY |
+| Checkpoints, backups and budgets | A-450 to A-454 | A-352 to A-356, H-21, A-391, T-2 and T-3 were only read. |
 | Lists, dumps and the history of queries | A-470 to A-476 | O-143, A-232, A-209 and C-13. |
 
 The fixes of what those five found have not been attacked. These leads have no case:
@@ -32,6 +32,8 @@ The fixes of what those five found have not been attacked. These leads have no c
 - `INSERT INTO archive SELECT … FROM t`, a swap of `t` by another session, and `DELETE FROM t` commits against the other table.
 - `numeric = ANY (real[])` rounds its subject if the array is computed, and `text = ANY (ARRAY[char, name, text])` misses a trailing space.
 - By reading, a MySQL source of `1cfe6aed` compares no rows if its server restarts during the upgrade itself.
+- By reading, `silt node --restore-from` lacks the `--snapshot` that H-21's refusal asks for, and the packs of saved pins are not read back.
+- Deleting three quarters of the rows did not free full delta disks.
 - A dump of PostgreSQL's fails at `setval` for a `SERIAL` whose default was dropped.
 
 ## The sixteenth round

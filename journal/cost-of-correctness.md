@@ -205,3 +205,4 @@ The host was crowded in the first old run and in the last new one, whose CPUs wa
 | requests to the store, dollars an hour | 0.63, 0.58, 0.60 | 0.57, 0.64, 0.61 |
 
 Every new median is inside the old range, but that range is wide, so a small cost could hide in it. Later fixes are not in these runs. The likeliest to show is H-20, by which a checkpoint reads its new objects back.
+In three alternating runs each on a crowded machine, with a delta of 256 MiB, heavy writers got 323 to 344 batches through in 30 s with those later fixes, against 371 to 432. `CREATE SNAPSHOT` took 6 to 11 s, against 3 to 5.

@@ -34,6 +34,11 @@ def files_indexes_and_bitmaps_with_a_flipped_bit_are_made_again():
 
 @case
 def damaged_files_are_made_again_after_a_restart():
+    lose_what_jobs_wrote("fold.small_tablet_bytes=16MiB", restarts=True, harm=flip_a_bit)
+
+
+@case
+def a_small_damaged_file_is_made_again_after_a_restart():
     with Cluster(*SMALL, "--set", RARE_CHECKPOINTS) as cluster:
         run(cluster.connect(), TABLE, "INSERT INTO t VALUES (1), (2)", "CHECKPOINT")
         restart_delta_nodes(cluster, lambda: [flip_a_bit(path) for path in objects(cluster)])

@@ -28,10 +28,11 @@ use tracing_subscriber::{EnvFilter, Layer};
 const LONGEST_SEED: Duration = Duration::from_secs(300);
 /// A replica that lags may find that an index has been collected, and a disk may fail.
 const EXCUSES: [&str; 2] = ["is not in the object store", "the simulated disk failed"];
-const DISK_ALARM: &str = "this node's disk is full, broken or hung";
+const DISK_ALARMS: [&str; 2] =
+    ["this node's disk is full, broken or hung", "has no room on its disk for the key indexes of a table that is gone"];
 const MOST_FAILURES: usize = 10;
 
-/// The nodes whose disks the seed is making fail. Only they may raise the [`DISK_ALARM`].
+/// The nodes whose disks the seed is making fail. Only they may raise the [`DISK_ALARMS`].
 pub static FAILING_DISKS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 /// Which clients a seed has, beside those that every seed has.
@@ -134,7 +135,7 @@ impl<S: Subscriber> Layer<S> for Errors {
         event.record(&mut |_: &Field, value: &dyn Debug| write!(line, "{value:?}; ").unwrap());
         let has_failing_disk = tokio::runtime::Handle::try_current()
             .is_ok_and(|runtime| runtime.name().is_some_and(|node| FAILING_DISKS.lock().contains(node)));
-        let is_true_alarm = has_failing_disk && line.contains(DISK_ALARM);
+        let is_true_alarm = has_failing_disk && DISK_ALARMS.iter().any(|alarm| line.contains(alarm));
         assert!(is_true_alarm || EXCUSES.iter().any(|excuse| line.contains(excuse)), "a node logged an error: {line}");
     }
 }

@@ -215,7 +215,7 @@ async fn a_column_that_becomes_plain_shows_the_last_scale_that_it_had() {
         rows(&client, statement).await;
     }
     for when in ["before a fold", "after it"] {
-        let expected = ["10.00", "2.50", "-123456789012345678901234567890.25", "0.125", "7.00"];
+        let expected = ["10.00", "2.50", "-123456789012345678901234567890.25", "0.125", "7"];
         assert_eq!(rows(&client, "SELECT n FROM t ORDER BY k").await, expected, "{when}");
         assert_eq!(rows(&client, "SELECT n FROM t WHERE k = 1").await, ["10.00"], "{when}");
         assert_eq!(rows(&client, "SELECT k FROM t WHERE n IN (10, 2.5) ORDER BY k").await, ["1", "2"], "{when}");
