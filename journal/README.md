@@ -431,6 +431,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-451: A fold, or a `VACUUM FULL` (A-452), makes a quiet damaged table stop checkpoints](bugs/a-451-a-quiet-damaged-table.md)
 - [A-453: After a restore in place, a cluster is told that it never had its own last backup](bugs/a-453-an-offer-is-lost-with-the-log.md)
 - [A-454: A lost delta node's tablets overfill the others' disks](bugs/a-454-survivors-disks-are-overfilled.md)
+- [A-470: A quoted number before `ANY` of an array of columns fails](bugs/a-470-a-quoted-number-before-any.md)
+- [A-471: A quoted item of a mixed list loses the type of the other constants (open)](bugs/a-471-a-quoted-item.md)
+- [A-472: A quoted subject has one type for all the columns of its list (open)](bugs/a-472-a-quoted-subject.md)
+- [A-473: Any view of nulls may be given other types (open)](bugs/a-473-a-view-of-nulls.md)
+- [A-474: A table may take the name of a sequence (open)](bugs/a-474-a-table-named-as-a-sequence.md)
+- [A-475: DDL that did nothing is recorded as a change after a rollback (open)](bugs/a-475-idle-ddl.md)
+- [A-476: A sequence's name may be longer than PostgreSQL keeps (open)](bugs/a-476-a-long-sequence-name.md)
 - [A-390: An `ALTER TABLE` that rewrites a table counts as its last `TRUNCATE`](bugs/a-390-a-rewrite-passes-for-a-truncation.md)
 - [A-391: Any copy of a cluster passes for the author of the backups of `1cfe6aed`](bugs/a-391-an-upgraded-copy.md)
 - [A-392: A table that `1cfe6aed` undropped can be undropped again by its former owner](bugs/a-392-undropped-before-the-upgrade.md)
@@ -499,6 +506,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)
 - [A-432: A `REVOKE` does not hold in the past of a view that reads `information_schema`](bugs/a-432-rights-in-information-schema.md)
 - [A-433: A copy that lacks `restores/` becomes the store](bugs/a-433-a-copy-without-restores.md)
+- [A-434: A literal before `BETWEEN` has one type for both ends (open)](bugs/a-434-a-literal-before-between.md)
+- [A-435: A parameter in a row before `BETWEEN` is compared as text (open)](bugs/a-435-a-parameter-in-a-row.md)
 - [A-436: A `GRANT` goes to a table that was swapped in](bugs/a-436-a-grant-after-a-swap.md)
 - [A-437: A write between two renames hides a swap of columns](bugs/a-437-a-write-between-renames.md)
 - [A-438: The draft of a killed query node stays in the store](bugs/a-438-a-draft-stays.md)

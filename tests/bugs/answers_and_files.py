@@ -225,3 +225,25 @@ def a_leap_second_without_colons_is_no_key():
 @case
 def a_leap_second_without_colons_is_no_key_control():
     load_leap_second("2016-12-31T23:59:60Z")
+
+
+@case
+def a_literal_is_compared_with_each_end_of_a_range_by_itself():
+    """A-434"""
+    check_deletes(("'2024-05-31 12:00' NOT BETWEEN since AND last_day", None, 0), ("'0.1' BETWEEN r AND price", None, 1))
+
+
+@case
+def a_literal_is_compared_with_each_end_of_a_range_by_itself_control():
+    check_deletes(("'2024-05-31 12:00' < since OR '2024-05-31 12:00' > last_day", None, 0), ("'0.1' >= r AND '0.1' <= price", None, 1))
+
+
+@case
+def a_parameter_in_a_row_has_one_type_at_both_ends_of_a_range():
+    """A-435"""
+    check_deletes(("(%s, 1) NOT BETWEEN (lo, 1) AND (%s, 1)", ["9", "10"], 0))
+
+
+@case
+def a_parameter_in_a_row_has_one_type_at_both_ends_of_a_range_control():
+    check_deletes(("(%s::int, 1) NOT BETWEEN (lo, 1) AND (%s, 1)", ["9", "10"], 0))

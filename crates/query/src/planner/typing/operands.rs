@@ -262,7 +262,7 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         let (schema, is_filter) =
             (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));
         let aligned = rewrite::each_expr(node, |expr| {
-            let mut expr = listed::resolve(with_doubles_in_any(expr, &schema), &schema)?;
+            let mut expr = listed::resolve(with_wide_subject_in_any(expr, &schema), &schema)?;
             align_list(&mut expr, &schema)?;
             match structure::repair(expr, &schema)? {
                 // The type of a branch may have changed, so each `CASE` is declared afresh.
@@ -303,17 +303,20 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
     Ok(aligned.data)
 }
 
-/// `= ANY` compares an exact number and a `REAL` as doubles, as `=` does. Its signature would make `REAL`s of both.
-fn with_doubles_in_any(mut expr: Expr, schema: &DFSchema) -> Expr {
+/// `= ANY` compares an exact number and a `REAL` as doubles, as `=` does. Its signature would make `REAL`s of both, and would
+/// hold a quoted number to the digits of the elements' type.
+fn with_wide_subject_in_any(mut expr: Expr, schema: &DFSchema) -> Expr {
     if let Expr::ScalarFunction(call) = &mut expr
         && call.name() == "compare_with_any"
         && let [value, array, _] = &mut call.args[..]
         && let (Ok(own), Ok(array)) = (value.get_type(schema), array.get_type(schema))
-        && let pair = [&own, innermost(&array)]
-        && pair.contains(&&DataType::Float32)
-        && pair.into_iter().any(is_exact)
     {
-        cast_to(value, DataType::Float64);
+        let pair = [&own, innermost(&array)];
+        if pair.contains(&&DataType::Float32) && pair.into_iter().any(is_exact) {
+            cast_to(value, DataType::Float64);
+        } else if quoted(value).is_some() && pair[1].is_decimal() {
+            cast_to(value, NUMERIC);
+        }
     }
     expr
 }
