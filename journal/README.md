@@ -432,7 +432,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-453: After a restore in place, a cluster is told that it never had its own last backup](bugs/a-453-an-offer-is-lost-with-the-log.md)
 - [A-454: A lost delta node's tablets overfill the others' disks](bugs/a-454-survivors-disks-are-overfilled.md)
 - [A-470: A quoted number before `ANY` of an array of columns fails](bugs/a-470-a-quoted-number-before-any.md)
-- [A-471: A quoted item of a mixed list loses the type of the other constants (open)](bugs/a-471-a-quoted-item.md)
+- [A-471: A quoted item of a mixed list loses the type of the other constants](bugs/a-471-a-quoted-item.md)
 - [A-472: A quoted subject has one type for all the columns of its list (open)](bugs/a-472-a-quoted-subject.md)
 - [A-473: Any view of nulls may be given other types (open)](bugs/a-473-a-view-of-nulls.md)
 - [A-474: A table may take the name of a sequence (open)](bugs/a-474-a-table-named-as-a-sequence.md)
@@ -506,8 +506,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)
 - [A-432: A `REVOKE` does not hold in the past of a view that reads `information_schema`](bugs/a-432-rights-in-information-schema.md)
 - [A-433: A copy that lacks `restores/` becomes the store](bugs/a-433-a-copy-without-restores.md)
-- [A-434: A literal before `BETWEEN` has one type for both ends (open)](bugs/a-434-a-literal-before-between.md)
-- [A-435: A parameter in a row before `BETWEEN` is compared as text (open)](bugs/a-435-a-parameter-in-a-row.md)
+- [A-434: A literal before `BETWEEN` has one type for both ends](bugs/a-434-a-literal-before-between.md)
+- [A-435: A parameter in a row before `BETWEEN` is compared as text](bugs/a-435-a-parameter-in-a-row.md)
 - [A-436: A `GRANT` goes to a table that was swapped in](bugs/a-436-a-grant-after-a-swap.md)
 - [A-437: A write between two renames hides a swap of columns](bugs/a-437-a-write-between-renames.md)
 - [A-438: The draft of a killed query node stays in the store](bugs/a-438-a-draft-stays.md)

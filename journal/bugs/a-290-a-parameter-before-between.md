@@ -8,4 +8,4 @@
 
 **Test.** Its case in `tests/bugs/answers_and_files.py`.
 
-**Cost.** Its two ends still share one type.
+**Cost.** Its two ends shared one type, until the fix of [A-434](a-434-a-literal-before-between.md).

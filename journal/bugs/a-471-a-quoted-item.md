@@ -1,11 +1,11 @@
-# A-471: A quoted item of a mixed list loses the type of the other constants (open)
+# A-471: A quoted item of a mixed list loses the type of the other constants
 
 **How it showed.** An independent test of the fixes of lists and dumps, by a model, got `22P02` for `id IN ('2.5', 1.5, f)`. No release had it.
 
 **Cause.** By reading, since J-2 the list is taken apart while that item still has no type.
 
-**Fix.** None has been tried.
+**Fix.** Beside an integer, the constants are given their common type before the list is taken apart.
 
-**Test.** Its case in `tests/bugs/lists_and_dumps.py`, which is expected to fail.
+**Test.** Its case in `tests/bugs/lists_and_dumps.py`.
 
-**Cost.** None yet.
+**Cost.** None is known.

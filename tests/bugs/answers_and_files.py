@@ -247,3 +247,9 @@ def a_parameter_in_a_row_has_one_type_at_both_ends_of_a_range():
 @case
 def a_parameter_in_a_row_has_one_type_at_both_ends_of_a_range_control():
     check_deletes(("(%s::int, 1) NOT BETWEEN (lo, 1) AND (%s, 1)", ["9", "10"], 0))
+
+
+@case
+def a_parameter_before_a_range_has_the_type_of_its_low_end():
+    """A-434"""
+    check_deletes(("%s BETWEEN last_day AND TIMESTAMP '2024-05-31 10:00'", ["2024-05-31 12:00"], 1))

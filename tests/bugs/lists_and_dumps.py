@@ -119,3 +119,14 @@ def a_serial_of_a_table_with_a_long_name_is_restored():
 @sql_case
 def a_serial_of_a_table_with_a_long_name_is_restored_control():
     restore_a_serial_of("t" * 50)
+
+
+@sql_case
+def a_volatile_subject_is_compared_with_each_item_by_itself():
+    """J-2b."""
+    agree_on("(9007199254740992 + id + (random() * 0)::bigint) IN (9007199254740992, f)")
+
+
+@sql_case
+def a_volatile_subject_is_compared_with_each_item_by_itself_control():
+    agree_on("(9007199254740992 + id) IN (9007199254740992, f)")

@@ -9,6 +9,7 @@ pub mod batch_rows;
 pub mod cancel;
 pub mod error;
 pub mod functions;
+pub mod lexical;
 pub mod plan_walk;
 pub mod print;
 pub mod scratch;

@@ -37,6 +37,7 @@ pub(super) fn with_one_type<'a>(
     relations: &Relations<'_>,
 ) -> Cow<'a, [Parameter]> {
     let mut parameters = Cow::Borrowed(parameters);
+    type_subjects_of_ranges(query, &mut parameters, relations);
     if !parameters.iter().any(may_be_open_time) {
         return parameters;
     }
@@ -58,6 +59,31 @@ pub(super) fn with_one_type<'a>(
         }
     }
     parameters
+}
+
+/// A parameter before `BETWEEN` takes the type of the low end. That matters for a time of day, and in a row, whose fields are copied.
+fn type_subjects_of_ranges(query: &ast::Query, parameters: &mut Cow<'_, [Parameter]>, relations: &Relations<'_>) {
+    if parameters.iter().all(|parameter| parameter.ty.is_some()) {
+        return;
+    }
+    let mut subjects = Vec::new();
+    let _ = walk_expressions(query, |expr| {
+        if let Expr::Between { expr, .. } = expr {
+            match super::dialect::rows::fields_of(&mut expr.clone()) {
+                Some(fields) => subjects.extend(fields.into_iter().filter_map(|field| index_of(field))),
+                None => subjects.extend(index_of(expr).filter(|&at| parameters.get(at).is_some_and(may_be_open_time))),
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    subjects.retain(|&index| parameters.get(index).is_some_and(|parameter| parameter.ty.is_none()));
+    // Any mistake in the query is reported when it is planned with its values.
+    if !subjects.is_empty()
+        && let Ok((types, _)) = describe(Box::new(query.clone()), parameters, relations)
+    {
+        subjects.retain(|&index| is_number(&types[index].arrow()) || types[index].arrow().is_temporal());
+        subjects.into_iter().for_each(|index| parameters.to_mut()[index].ty = Some(types[index]));
+    }
 }
 
 /// Whether it has no type, and its value may have a time of day.

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, DataType, Expr, LimitClause, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
     TableFactor, UnaryOperator, Value, VisitorMut,
 };
+use datafusion::sql::sqlparser::tokenizer::Span;
 use itertools::Itertools;
 use silt_core::access::Access;
 use silt_core::error::SqlState;
@@ -471,13 +472,22 @@ fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
 /// As in PostgreSQL, `BETWEEN` is two comparisons, each with its own types. It stays whole only if its subject must not be copied.
 fn two_comparisons(subject: &Expr, low: &mut Expr, high: &mut Expr, negated: bool) -> Option<Expr> {
     use BinaryOperator::*;
-    // A literal may be a parameter, which has one type at both ends. Ranges that are nested double at each level.
-    if literal(subject).is_some() || is_volatile(subject) || subject.to_string().len() > MAX_COPIED_BYTES / 8 {
+    // A parameter has one type at both ends. Ranges that are nested double at each level.
+    if may_be_parameter(subject) || is_volatile(subject) || subject.to_string().len() > MAX_COPIED_BYTES / 8 {
         return None;
     }
     let (above, both, below) = if negated { (Lt, Or, Gt) } else { (GtEq, And, LtEq) };
     let compared = |op, end| binary(subject.clone(), op, take(end));
     Some(Expr::Nested(binary(compared(above, low), both, compared(below, high)).into()))
+}
+
+/// A parameter's value, unlike a literal, has no place in the query's text.
+fn may_be_parameter(expr: &Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => may_be_parameter(inner),
+        Expr::Value(it) => matches!(it.value, Value::Placeholder(_) | Value::Null) || it.span == Span::empty(),
+        _ => false,
+    }
 }
 
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.

@@ -4,7 +4,6 @@ pub(crate) mod columns;
 pub(crate) mod create_table;
 pub(crate) mod enclosed_wildcards;
 pub(crate) mod grammar;
-mod lexical;
 pub(crate) mod names;
 pub(crate) mod outlines;
 pub(crate) mod parse;

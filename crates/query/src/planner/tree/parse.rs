@@ -21,7 +21,7 @@ use silt_sql::walk::walk_mut;
 
 use super::enclosed_wildcards::{WildcardOpener, has_star_before_parenthesis, with_cast_wildcards_closed};
 use super::grammar::{Grammar, Origin, null_test};
-use super::{create_table, lexical, rare_clauses, writes};
+use super::{create_table, rare_clauses, writes};
 
 /// The most operators that may lie on one path from the root of the tree.
 const MAX_DEPTH: usize = 2_000;
@@ -316,7 +316,7 @@ fn with_stars_as_fields(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 }
 
 pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    let tokens = lexical::retokenize(tokenize(sql)?)?;
+    let tokens = silt_sql::lexical::retokenize(tokenize(sql)?)?;
     check_depth(&tokens, true).map(|()| tokens)
 }
 

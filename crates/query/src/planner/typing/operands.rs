@@ -457,6 +457,9 @@ fn type_constants(within: &mut InList, schema: &DFSchema) -> Result<()> {
     let typed = constants.iter().map(|item| &**item).filter(|item| quoted(item).is_none());
     let peers = Vec::from_iter([&*within.expr].into_iter().chain(typed).flat_map(|it| it.get_type(schema)).unique());
     let Some(lossy) = peers.iter().skip(1).find(|ty| loses_values(&peers[0], ty)) else {
+        if peers.first().is_some_and(DataType::is_integer) && peers.iter().any(numbers::is_numeric) {
+            return align(constants, schema, Use::Compared);
+        }
         return type_quoted_by(&peers, constants);
     };
     let common = target(lossy, None, &peers, Use::Chosen)?.unwrap_or(lossy.clone());

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whi
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-pub(super) fn retokenize(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+pub fn retokenize(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let mut result = Vec::with_capacity(tokens.len());
     for TokenWithSpan { token, span } in tokens {
         match &token {
