@@ -501,6 +501,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Y-53 to Y-56: what a topic does not show](bugs/y-53-what-a-topic-cannot-show.md)
 - [A-393 to A-397: Kafka mirrors across the upgrade](bugs/a-393-kafka-mirrors-across-the-upgrade.md)
 - [Y-57: A snapshot that goes on from its last try empties the table](bugs/y-57-a-resumed-snapshot.md)
+- [Y-58: A column that is added amid a transaction's writes raises a false alarm](bugs/y-58-a-column-amid-a-transaction.md)
 - [A-420 to A-429: gaps and false alarms in a Kafka source's warnings](bugs/a-420-gaps-in-kafka-warnings.md)
 - [A-430: A copy of the store that has half of a file is taken for whole](bugs/a-430-half-a-file.md)
 - [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)

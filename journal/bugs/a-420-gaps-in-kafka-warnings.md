@@ -5,17 +5,21 @@ Found by an independent test of the fixes of A-345, A-346, I-1, Y-52 and Y-53, b
 | id | how it showed | cause | fix |
 |---|---|---|---|
 | A-420 | A rename beside a drop left nulls in silence. | A column amid others with a default of its own was noted as a proved rename is. | It is noted as one that was left out. |
+| A-421 | A column that took a dropped one's name showed that one's values. | The order of known names was not compared. | In PostgreSQL, a name that falls behind another is doubted. |
+| A-422 | A second rename ended the warning. | A column inherited no doubt. | It does, and so it does if a query finds that the old one still lacks values. |
+| A-423 | A rename beside a drop of another type left nulls in silence. | Only the first vanished column was considered. | All at that place are, but only the first can prove a rename. |
+| A-423 | A change that a rename overtook was null in the new column. | Older rows are filled only once. | Such a change starts the search for nulls again. |
+| A-424 | The rename of a column that once returned was missed. | `is_gone` is never cleared. | The columns of the latest changes count too. Clearing it was rejected: two tables of a topic could flip it at each record. |
+| A-425 | A restart of Debezium before a rename stopped the source at a large value. | It was the cost of [A-346](a-346-column-sent-in-place-of-another.md). | The row keeps its null and its old column, so `error` stays until a snapshot. Copying was rejected: the value may be another column's. |
 | A-426 | A false alarm under `REPLICA IDENTITY USING INDEX`. | Debezium makes up the other columns of an old row. | An old value counts only if the new row has it too. |
 | A-428 | No warning in the first record after the upgrade. | It needed an earlier record's columns. | A new default needs none. |
+
+**Cost.** The records do not prove the values in A-421 to A-425, so those rows stay wrong, with an `error`, until a snapshot. An overtaken change could get its value, but whether a rename was proved is not stored.
+A column that is added as several last ones are dropped is now told of if any of them had its type.
 
 **Still open,** for lack of time. Only A-427 was tried, and the causes are from reading.
 
 | id | how it shows | cause |
 |---|---|---|
-| A-421 | A column that takes a dropped one's name shows that one's values. | The order of known names is not compared. |
-| A-422 | A second rename ends the warning. | A column inherits no doubt. |
-| A-423 | A rename beside a drop of another type leaves nulls in silence. | Only the first vanished column is considered. |
-| A-424 | The rename of a column that once returned is missed. | `is_gone` is never cleared. |
-| A-425 | A restart of Debezium before a rename stops the source at a large value. | It is the cost of [A-346](a-346-column-sent-in-place-of-another.md). |
 | A-427 | A false alarm after a blocking snapshot. | Deletes from just before its reading come after it. Telling them by position failed, in 2 runs of 3. A later snapshot is now counted anew, which has no test. |
 | A-429 | A topic that tables share has no warning of a column that returns. | Columns are followed for one table only. |

@@ -2,8 +2,10 @@
 
 import json
 
-from harness import case, happens, outcome, until
+from harness import Cluster, case, happens, outcome, until
+from kafka import Broker
 from source_debezium import LARGE_TEXT
+from source_kafka_order import TOPIC, Followed, sent
 from source_kafka_unsent import TABLE, following
 from sources import rows, state
 
@@ -134,6 +136,25 @@ def a_rename_after_a_restart_of_debezium_does_not_stop_the_source_control():
     rename_large_values(is_restarted=False)
 
 
+@case
+def a_large_value_that_a_rename_has_left_behind_is_told_of_until_a_snapshot():
+    """A-425"""
+    with following(f"CREATE TABLE t (id int PRIMARY KEY, z int, note text); INSERT INTO t VALUES (1, 0, {LARGE_TEXT})") as it:
+        it.run("SELECT", alter("RENAME note TO body"), "UPDATE t SET z = 1", "UPDATE t SET z = 2; UPDATE t SET id = 3 WHERE id = 1")
+        it.expect_told("t.body")
+        assert not happens(lambda: state(it.client) == ("following", None), 7), "the warning has gone"
+        it.mend("id, z, md5(body)")
+
+
+@case
+def a_proved_rename_does_not_end_the_warning_about_a_column():
+    """A-422"""
+    with following(TABLE) as it:
+        it.run("SELECT", alter("RENAME z TO y"), alter("ADD w text"), alter("RENAME y TO x"))
+        it.expect_told("t.x")
+        it.mend("id, x")
+
+
 def update_under(identity):
     script = "CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL DEFAULT 0); CREATE UNIQUE INDEX i ON t (id, a); INSERT INTO t VALUES (1)"
     with following(f"{script}; {alter(f'REPLICA IDENTITY {identity}')}") as it:
@@ -195,3 +216,56 @@ def a_column_that_returns_to_a_partitioned_table_is_told_of():
 @case
 def a_column_that_returns_to_a_partitioned_table_is_told_of_control():
     route(1)
+
+
+def with_schema(at, step, partition, **row):
+    """A change of the transaction with this number."""
+    fields = [{"type": "int32", "field": name, "optional": True} for name in row]
+    schema = {"type": "struct", "fields": [{"type": "struct", "field": part, "fields": fields} for part in ("before", "after")]}
+    record = sent(at, partition, **row)
+    payload = json.loads(record["value"])
+    payload["source"] |= {"sequence": json.dumps([str(100 * at), str(100 * at + step)]), "lsn": 100 * at + step}
+    return record | {"value": json.dumps({"schema": schema, "payload": payload})}
+
+
+def overtake_transaction(at):
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        it.take(with_schema(1, 0, 0, id=1))
+        it.take(with_schema(3, 2, 0, id=1, x=1))
+        it.take(with_schema(at, 1, 1, id=2), with_schema(3, 3, 1, id=2, x=2))
+        assert outcome(it.client, "SELECT id, x FROM t ORDER BY id") == [(1, 1), (2, 2)]
+        assert not happens(lambda: state(it.client)[1], 7), f"the rows are right, but it is {state(it.client)}"
+
+
+@case
+def a_column_that_is_added_amid_the_writes_of_a_transaction_raises_no_alarm():
+    """Y-58. Connect's producer gives this order by itself, but not every time."""
+    overtake_transaction(3)
+
+
+@case
+def a_column_that_is_added_amid_the_writes_of_a_transaction_raises_no_alarm_control():
+    overtake_transaction(2)
+
+
+def take_around_a_rename(*order):
+    changes = {1: with_schema(1, 0, 0, id=1, a=1, z=0), 2: with_schema(2, 0, 1, id=2, a=2, z=0), 3: with_schema(3, 0, 0, id=3, b=3, z=0)}
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        for at in order:
+            broker.send(TOPIC, changes[at] | {"headers": {"__debezium.context.runId": "one"}})
+            until(lambda at=at: outcome(it.client, f"SELECT id FROM t WHERE id = {at}") == [(at,)])
+        found = outcome(it.client, "SELECT b FROM t ORDER BY id")
+        assert found == [(1,), (2,), (3,)] or happens(lambda: state(it.client)[1], 7), f"it is {state(it.client)}, and has {found}"
+
+
+@case
+def a_change_that_a_rename_overtakes_is_right_or_told_of():
+    """A-423"""
+    take_around_a_rename(1, 3, 2)
+
+
+@case
+def a_change_that_a_rename_overtakes_is_right_or_told_of_control():
+    take_around_a_rename(1, 2, 3)

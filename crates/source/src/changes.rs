@@ -230,6 +230,7 @@ impl MirrorChanges {
     }
 
     fn upsert(&mut self, values: &SentRow, stored: &[Datum<'_>]) -> Result<()> {
+        let mut kept = Vec::new();
         for (column, value) in values.iter().enumerate() {
             let out = &mut self.encoded;
             match value {
@@ -238,7 +239,8 @@ impl MirrorChanges {
                 SentValue::Unchanged
                     if matches!(stored[out.targets[column]], Datum::Null) && !self.origin.topic.name.is_empty() =>
                 {
-                    return Err(self.value_is_missing(column));
+                    kept.push(self.former_holder(column, stored).ok_or_else(|| self.value_is_missing(column))?);
+                    self.encoded.set(column, None)?;
                 }
                 SentValue::Unchanged => out.rows.set(out.targets[column], stored[out.targets[column]]),
                 SentValue::NullOrUnchanged => {
@@ -249,7 +251,14 @@ impl MirrorChanges {
                 }
             }
         }
+        kept.into_iter().for_each(|former| self.encoded.rows.set(former, stored[former]));
         self.encoded.upsert()
+    }
+
+    /// The mirror's column that may have this one's value under an older name. While a row has only that, the source's `error` says so.
+    fn former_holder(&self, column: usize, stored: &[Datum<'_>]) -> Option<usize> {
+        let history = self.origin.topic.columns.get(column).filter(|it| it.may_lack_values)?;
+        Some(self.encoded.targets[history.renamed_from?]).filter(|&former| !matches!(stored[former], Datum::Null))
     }
 
     fn gather(&mut self, old: Option<SentRow>, new: Option<SentRow>) -> Result<()> {

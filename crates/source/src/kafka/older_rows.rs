@@ -123,15 +123,19 @@ pub(super) async fn fill(run: &mut SourceRun) -> Result<()> {
     Ok(())
 }
 
+pub(super) async fn lacks_values(run: &SourceRun, place: usize, column: usize) -> Result<bool> {
+    let table = &run.source.tables[place];
+    let mut search = run.begin().await?;
+    let mirror = table_in(search.workspace(), table.target()).await?;
+    let outputs = vec![field(&mirror, &table.origin, column)?];
+    is_any(search_nulls(run, search.workspace(), &mirror, &table.origin, column, outputs).await?).await
+}
+
 /// Says which column has nulls that its database may not have, if any does.
 pub(super) async fn lacking_values(run: &mut SourceRun) -> Result<Option<String>> {
     for (place, table) in run.source.clone().tables.iter().enumerate() {
         for (at, _) in table.origin.topic.columns.iter().enumerate().filter(|(_, it)| it.may_lack_values) {
-            let mut search = run.begin().await?;
-            let mirror = table_in(search.workspace(), table.target()).await?;
-            let outputs = vec![field(&mirror, &table.origin, at)?];
-            let nulls = search_nulls(run, search.workspace(), &mirror, &table.origin, at, outputs).await?;
-            if is_any(nulls).await? {
+            if lacks_values(run, place, at).await? {
                 return Ok(Some(format!(
                     "{}.{} is null in older rows, since Debezium did not send their values: have it make a new snapshot",
                     table.origin.name, table.origin.columns[at].name

@@ -36,6 +36,8 @@ pub(super) struct Forerunner {
     pub is_of_same_task_run: bool,
     /// If so, nothing would warn of a default that may be wrong.
     pub is_topic_shared: bool,
+    /// The places in the table of the columns that changes had until then, in order. It is empty if that is not known.
+    pub present: Vec<usize>,
 }
 
 impl DeclaredColumn {
@@ -212,7 +214,10 @@ fn predecessor(
 ) -> Option<(usize, Succession)> {
     // A release before data version 17 did not note which columns the records had.
     let mut live = Vec::from_iter(table.columns.iter().zip(&table.topic.columns).enumerate());
-    live.retain(|(_, (_, history))| !history.is_gone && (history.added_by.is_some() || !history.has_older_rows));
+    let has_returned = |column| forerunner.is_some_and(|it| it.present.binary_search(&column).is_ok());
+    live.retain(|&(column, (_, history))| {
+        (!history.is_gone || has_returned(column)) && (history.added_by.is_some() || !history.has_older_rows)
+    });
     // A column that has been renamed is last in the table, so a record tells the order better.
     if let Some(Forerunner { columns: former, .. }) = forerunner
         && !former.is_empty()
@@ -224,21 +229,25 @@ fn predecessor(
     }
     let place_of = |sent: &DeclaredColumn| live.iter().position(|(_, (column, _))| column.name == sent.name);
     let after_neighbor = (0..at).rev().find_map(|earlier| Some(place_of(&declared[earlier])? + at - earlier));
-    let &(old, (column, _)) = live.get(after_neighbor.unwrap_or(at))?;
     let new = &declared[at];
-    let is_alike = new.ty.widens_to(column.held_as) || column.held_as.widens_to(new.ty);
+    let is_alike = |held: ColumnType| new.ty.widens_to(held) || held.widens_to(new.ty);
+    let from_there = live.iter().skip(after_neighbor.unwrap_or(at)).map(|&(old, (column, _))| (old, column));
+    let vanished = from_there.take_while(|(_, column)| declared.iter().all(|it| it.name != column.name));
+    let (dropped_before, (old, column)) = vanished.enumerate().find(|(_, (_, column))| is_alike(column.held_as))?;
     // PostgreSQL adds columns only at the end.
     let next = declared.iter().enumerate().skip(at).find_map(|(later, sent)| Some((later, place_of(sent)?)));
     let is_amid_others = next.is_some_and(|(later, place)| place + at == after_neighbor.unwrap_or(at) + later);
     let was_there = is_postgres(version) && (is_amid_others || (new.is_unchanged && live.len() == declared.len()));
     let former = forerunner.and_then(|it| it.columns.iter().find(|former| former.name == column.name));
     let succession = match former {
-        Some(_) if was_there && forerunner.is_some_and(|it| it.is_of_same_task_run) => Succession::Renamed,
+        Some(_) if was_there && dropped_before == 0 && forerunner.is_some_and(|it| it.is_of_same_task_run) => {
+            Succession::Renamed
+        }
         _ if forerunner.is_some_and(|it| it.is_topic_shared) => Succession::Unknown,
         Some(former) if !was_there && new.default.is_some() && new.default != former.default => Succession::Replaced,
         _ => Succession::Unknown,
     };
-    (is_alike && declared.iter().all(|it| it.name != column.name)).then_some((old, succession))
+    Some((old, succession))
 }
 
 /// Of the declared columns, the place of the last one that the table's records had already.
@@ -366,7 +375,7 @@ mod tests {
     }
 
     fn after(table: &OriginTable, former: &str, sent: &str) -> OriginTable {
-        let forerunner = Forerunner { columns: declared(former), is_of_same_task_run: true, is_topic_shared: false };
+        let forerunner = Forerunner { columns: declared(former), is_of_same_task_run: true, ..Forerunner::default() };
         let version = ChangeVersion { log: 1, changed_at_micros: 9, ..ChangeVersion::default() };
         grown(table, &declared(sent), false, &version, Some(&forerunner)).unwrap().unwrap().table
     }

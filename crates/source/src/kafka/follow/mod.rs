@@ -299,6 +299,11 @@ impl<'a> TopicFollower<'a> {
         if verdict == RecordVerdict::New && snapshot.is_due && !snapshot.has(&stamp) {
             self.count_surplus_rows(place).boxed().await?;
         }
+        if verdict == RecordVerdict::New && stamp.kind == RecordKind::Upsert {
+            while let Some(column) = self.renamed_since(place, &stamp) {
+                self.expect_nulls(place, column).boxed().await?;
+            }
+        }
         let topic = &self.applier.run.source.tables[place].origin.topic;
         let at_micros = stamp.version.changed_at_micros;
         match verdict {
@@ -477,11 +482,16 @@ impl<'a> TopicFollower<'a> {
         let tails = samples::tails(&self.readers[readers.clone()], 4);
         samples::visit(&mut self.cluster, &self.applier.run.source.tables[reader.place].origin, tails, keep_last)
             .await?;
-        Ok(last.map_or_else(Forerunner::default, |(_, last)| Forerunner {
+        let FollowedTopic { taken, columns, .. } = &self.topics[reader.place];
+        let is_topic_shared = taken.has_other_tables(next_stamp);
+        let present = if is_topic_shared { Vec::new() } else { columns.present() };
+        let Some((_, last)) = last else { return Ok(Forerunner { present, ..Forerunner::default() }) };
+        Ok(Forerunner {
             columns: DeclaredColumn::of_record(&last).unwrap_or_default(),
             is_of_same_task_run: last.task_run.is_some() && last.task_run == next.task_run,
-            is_topic_shared: self.topics[reader.place].taken.has_other_tables(next_stamp),
-        }))
+            is_topic_shared,
+            present,
+        })
     }
 
     async fn grow(&mut self, index: usize, found: FoundTable) -> Result<Turn> {
@@ -492,6 +502,7 @@ impl<'a> TopicFollower<'a> {
             return Ok(Turn::Done);
         }
         self.topics[place].updates_to_check = CHECKED_UPDATES;
+        self.hand_down_doubts(place, &found.table).await?;
         self.commit().await?;
         if retyping::needs_copy(self.applier.run, &mut self.cluster, &self.readers[index], &found.table).await? {
             return Ok(Turn::Ends(FollowerEnding::NeedsCopy { place, table: found.table.into() }));

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use silt_core::Result;
-use silt_core::catalog::TopicColumn;
+use silt_core::catalog::{OriginTable, TopicColumn};
 use tokio::time::Instant;
 
 use super::{FollowedTopic, TopicFollower};
+use crate::kafka::envelope::TopicReader;
 use crate::kafka::older_rows;
+use crate::kafka::shapes::redescribe;
 use crate::kafka::stamp::{RecordKind, RecordStamp, compare_at_best};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 
@@ -39,6 +41,45 @@ impl TopicFollower<'_> {
         self.applier.settle().await?;
         let run = &*self.applier.run;
         self.topics[place].snapshot.compare_with(older_rows::count(run, run.source.tables[place].target()).await?);
+        Ok(())
+    }
+
+    /// What is wrong in a column stays wrong under the name that it has in the grown table.
+    pub(super) async fn hand_down_doubts(&mut self, place: usize, grown: &OriginTable) -> Result<()> {
+        let known = self.applier.run.source.tables[place].origin.clone();
+        for (column, history) in grown.topic.columns.iter().enumerate() {
+            let is_new =
+                history.added_by.is_some() && known.topic.columns.get(column).is_none_or(|it| it.added_by.is_none());
+            let Some(old) = history.renamed_from.filter(|_| is_new) else { continue };
+            let mut is_doubtful = self.topics[place].columns.doubts_older_rows(old);
+            if !is_doubtful && known.topic.columns.get(old).is_some_and(|it| it.may_lack_values) {
+                self.commit().await?;
+                self.applier.settle().await?;
+                is_doubtful = older_rows::lacks_values(self.applier.run, place, old).boxed().await?;
+            }
+            if is_doubtful {
+                self.topics[place].columns.suspect_older_rows(column);
+            }
+        }
+        Ok(())
+    }
+
+    /// A column that is thought to have all its values, though this change has it under its former name.
+    pub(super) fn renamed_since(&self, place: usize, stamp: &RecordStamp) -> Option<usize> {
+        self.applier.run.source.tables[place].origin.topic.columns.iter().position(|it| {
+            it.renamed_from.is_some()
+                && it.backfill.is_none()
+                && !(it.is_gone || it.may_lack_values)
+                && it.added_by.is_some_and(|first| compare_at_best(&stamp.version, &first) == Ordering::Less)
+        })
+    }
+
+    pub(super) async fn expect_nulls(&mut self, place: usize, column: usize) -> Result<()> {
+        self.commit().await?;
+        self.applier.settle().await?;
+        redescribe(self.applier.run, place, |origin| origin.topic.columns[column].may_lack_values = true, []).await?;
+        let source = &self.applier.run.source;
+        self.topics[place].records = TopicReader::new(&source.tables[place].origin, &source.options);
         Ok(())
     }
 

@@ -20,8 +20,10 @@ mod sign {
 pub(in crate::kafka) struct ColumnSuspicions {
     table: TableId,
     signs: Vec<u64>,
-    /// When the columns of changes were last new. A late change from before that says nothing.
-    changed_at_micros: u64,
+    /// Where each column stood in the last record, from one on.
+    places: Vec<u64>,
+    /// When the columns of changes were last new, and where in the log. A late change from before that says nothing.
+    changed_at: [u64; 2],
     /// The columns of the last record, and whether it was from a snapshot.
     last: Option<(Arc<[usize]>, bool)>,
     has_news: bool,
@@ -30,20 +32,22 @@ pub(in crate::kafka) struct ColumnSuspicions {
 impl ColumnSuspicions {
     pub fn take_from(stored: &mut BTreeMap<String, u64>, table: TableId, columns: usize) -> Self {
         let mut numbers = Self::names(table, columns).map(|name| stored.remove(&name).unwrap_or(0));
-        let changed_at_micros = numbers.next().unwrap_or(0);
-        Self { table, changed_at_micros, signs: numbers.collect(), last: None, has_news: false }
+        let changed_at = std::array::from_fn(|_| numbers.next().unwrap_or(0));
+        let signs = numbers.by_ref().take(columns).collect();
+        Self { table, changed_at, signs, places: numbers.collect(), last: None, has_news: false }
     }
 
     fn names(table: TableId, columns: usize) -> impl Iterator<Item = String> {
         let signs = (0..columns).map(move |column| format!("{} column {column}", table.0));
-        [format!("{} columns at", table.0)].into_iter().chain(signs)
+        let places = (0..columns).map(move |column| format!("{} column {column} place", table.0));
+        ["at", "step"].map(|part| format!("{} columns {part}", table.0)).into_iter().chain(signs).chain(places)
     }
 
     pub fn take_uncommitted(&mut self) -> Vec<(String, u64)> {
         if !std::mem::take(&mut self.has_news) {
             return Vec::new();
         }
-        let numbers = [self.changed_at_micros].into_iter().chain(self.signs.iter().copied());
+        let numbers = self.changed_at.iter().chain(&self.signs).chain(&self.places).copied();
         Self::names(self.table, self.signs.len()).zip(numbers).collect()
     }
 
@@ -55,22 +59,28 @@ impl ColumnSuspicions {
             self.trust_older_rows();
         }
         let is_as_before = self.last.as_ref().is_some_and(|last| (&last.0, last.1) == (sent, version.is_snapshot));
-        let is_late = !version.is_snapshot && version.changed_at_micros < self.changed_at_micros;
+        // All the changes of a transaction have one time, and so have those of a second in MySQL.
+        let changed_at =
+            [version.changed_at_micros, if is_postgres(version) { version.step } else { version.position }];
+        let is_late = !version.is_snapshot && changed_at < self.changed_at;
         if sent.is_empty() || is_as_before || is_late {
             return;
         }
         self.last = Some((sent.clone(), version.is_snapshot));
         self.has_news = true;
         self.signs.resize(table.columns.len(), 0);
-        let mut is_sent = vec![false; self.signs.len()];
-        sent.iter().for_each(|&column| is_sent[column] = true);
+        if !version.is_snapshot && is_postgres(version) {
+            self.suspect_moved_columns(sent);
+        }
+        self.places = vec![0; self.signs.len()];
+        sent.iter().zip(1..).for_each(|(&column, place)| self.places[column] = place);
         if !version.is_snapshot {
-            self.changed_at_micros = version.changed_at_micros;
+            self.changed_at = changed_at;
             self.suspect_new_columns(table, sent, is_postgres(version));
         }
-        for (column, (signs, is_sent)) in self.signs.iter_mut().zip(is_sent).enumerate() {
+        for (column, (signs, &place)) in self.signs.iter_mut().zip(&self.places).enumerate() {
             let is_renamed = || table.topic.columns.iter().any(|it| it.renamed_from == Some(column));
-            *signs = match (is_sent, version.is_snapshot) {
+            *signs = match (place > 0, version.is_snapshot) {
                 (false, _) if *signs == 0 => 0,
                 (false, true) => sign::SEEN | sign::GONE,
                 (false, false) if *signs == sign::SEEN && is_postgres(version) && !is_renamed() => {
@@ -84,6 +94,28 @@ impl ColumnSuspicions {
                 (true, false) => (*signs | sign::SEEN | sign::SEEN_IN_CHANGES) & !sign::ONLY_IN_SNAPSHOTS,
             };
         }
+    }
+
+    /// PostgreSQL never reorders columns, so a name that has fallen behind another belongs to another column now.
+    fn suspect_moved_columns(&mut self, sent: &[usize]) {
+        let mut furthest = 0;
+        for &column in sent {
+            let place = self.places.get(column).copied().unwrap_or(0);
+            if (1..furthest).contains(&place) {
+                self.suspect_older_rows(column);
+            }
+            furthest = furthest.max(place);
+        }
+    }
+
+    /// The columns that changes have at present, though some may once have been gone.
+    pub fn present(&self) -> Vec<usize> {
+        let is_present = |signs: u64| signs & (sign::SEEN_IN_CHANGES | sign::GONE) == sign::SEEN_IN_CHANGES;
+        (0..self.signs.len()).filter(|&column| is_present(self.signs[column])).collect()
+    }
+
+    pub fn doubts_older_rows(&self, column: usize) -> bool {
+        self.signs.get(column).is_some_and(|signs| signs & sign::DOUBTFUL_IN_OLDER_ROWS != 0)
     }
 
     /// PostgreSQL adds columns only at the end, so one that appears amid others was there before, unless it is known to be renamed.
