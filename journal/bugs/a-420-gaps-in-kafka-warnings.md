@@ -6,7 +6,7 @@ Found by an independent test of the fixes of A-345, A-346, I-1, Y-52 and Y-53, b
 |---|---|---|---|
 | A-420 | A rename beside a drop left nulls in silence. | A column amid others with a default of its own was noted as a proved rename is. | It is noted as one that was left out. |
 | A-421 | A column that took a dropped one's name showed that one's values. | The order of known names was not compared. | In PostgreSQL, a name that falls behind another is doubted. |
-| A-422 | A second rename ended the warning. | A column inherited no doubt. | It does, and so it does if a query finds that the old one still lacks values. |
+| A-422 | A second rename ended the warning. | A column inherited no doubt. | It does, and so it does if a query finds that the old one still lacks values. A first try lost the doubt at a proved rename, since its commit did not move the position. |
 | A-423 | A rename beside a drop of another type left nulls in silence. | Only the first vanished column was considered. | All at that place are, but only the first can prove a rename. |
 | A-423 | A change that a rename overtook was null in the new column. | Older rows are filled only once. | Such a change starts the search for nulls again. |
 | A-424 | The rename of a column that once returned was missed. | `is_gone` is never cleared. | The columns of the latest changes count too. Clearing it was rejected: two tables of a topic could flip it at each record. |

@@ -59,6 +59,8 @@ impl TopicFollower<'_> {
             }
             if is_doubtful {
                 self.topics[place].columns.suspect_older_rows(column);
+                // A fill ends this follower, and the doubt is stored only by a commit that moves the position.
+                self.position += 1;
             }
         }
         Ok(())
