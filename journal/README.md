@@ -312,7 +312,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [G-17: A copy makes the server's writers fail with a deadlock](bugs/g-17-copy-deadlocks-writers.md)
 - [G-40: A shard stalls for ten minutes when another widens a column](bugs/g-40-widening-stalls-other-shards.md)
 - [G-50: A renamed label in a range over a domain is missed](bugs/g-50-label-in-a-range-over-a-domain.md)
-- [G-51: New changes are shown before a long comparison ends](bugs/g-51-changes-during-a-comparison.md)
+- [G-51: New changes are shown before a comparison ends](bugs/g-51-changes-during-a-comparison.md)
+- [G-60: MySQL restarts during Silt's upgrade, and no rows are compared](bugs/g-60-a-restart-during-the-upgrade.md)
 - [H-1: Retiring delta nodes loses the tables that were just dropped](bugs/h-1-scaling-loses-a-dropped-table.md)
 - [A-250: An update turned a large array of enums or addresses, or a `varbit`, into null](bugs/a-250-more-large-values-become-null.md)
 - [A-251: In a compacted topic, a source that was behind kept an old large value](bugs/a-251-compaction-hides-a-large-value.md)

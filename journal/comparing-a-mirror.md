@@ -24,10 +24,20 @@ Both sides are encoded as the mirror stores them, so no spelling matters. The tw
 
 A table of 1,000,000 narrow rows in MariaDB had one writer of a few hot keys. The build was unoptimized, and the machine busy. Two comparisons took 18 and 19 seconds, and one copy 16.
 With twice the rows, two took 38 and 51 seconds, and two more had not ended after 60, at a load average of over 300.
-So it takes about as long as a copy, but writes nothing, and the source can follow meanwhile.
+So it takes about as long as a copy, but writes nothing.
+
+## Whether new changes wait
+
+| option | verdict |
+|---|---|
+| For 20 seconds at most | It was the first design, so that a restart would not leave a large mirror hours out of date. But a mirror that did differ showed states that never were (G-51). |
+| Follow on, and refuse queries meanwhile | Never wrong, but old rows are of more use than none. Not built. |
+| Have the server compute its checksum | It would send no rows, but each type would need spelling alike in two dialects, and the mirror must still be read. Not built. |
+| **To the end** | Chosen. It costs only lag, which `lag_seconds` and `error` show. |
+
+A source that waits cannot work off a backlog first, and the backlog's rows fit no memory. But the checksum is a sum, and the log has each change's whole old row, so the old is subtracted and the new added.
+That is stricter too: it notices a row that changed unseen and was later overwritten, whose states in between would have been shown wrongly.
 
 ## What remains
 
-New changes wait for only 20 seconds, and not at all if the source is over 32 MiB behind, since a restart must not leave a large mirror hours out of date.
-So if such a server does differ, its mirror shows new changes on top of wrong rows until the comparison gets there (G-51). `error` says that it is comparing.
-A change under `sql_log_bin = 0` needs no restart, and so is found only at the next. A comparison that is interrupted starts over.
+A change under `sql_log_bin = 0` needs no restart, and so is found only at the next. The comparison of a table starts over if it is interrupted, and that of all if the server restarts again.

@@ -22,7 +22,7 @@ And a server started twice in one second, which hid a crash, so a source now wai
 The proof uses readers of its own, and the stream is still asked for by GTID. Following by offset would have saved them, but after a copy MySQL's offset
 may be ahead of its GTIDs. Each connection checks that it has reached the same life of the same server.
 
-A position from before witnesses is trusted once, if the log goes on from it. A copy at the upgrade would have repaired old damage, at every user's cost.
+A position from before witnesses is trusted once, if the log goes on from it and the rows [are the same](comparing-a-mirror.md). A copy at the upgrade would have been at every user's cost.
 
 ## Beginning a copy (G-17)
 

@@ -2,8 +2,10 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness import Cluster, case, happens, outcome, until
+from lesser import upgraded
 from source_mysql import KINDS, URL
 from source_mysql_history import TABLE, RestorableMysql, mirrored, paused
 from sources import copied, rows, state
@@ -78,7 +80,7 @@ def a_busy_shard_of_a_wider_table_is_found_the_same():
 
 @case
 def a_value_that_changed_without_the_log_is_noticed_after_ddl_and_a_backlog():
-    """Y-40: the source must follow before it can compare."""
+    """Y-40"""
     with mirrored() as (origin, client):
         origin.ask("CREATE TABLE u (id int PRIMARY KEY, body longtext); CREATE TABLE v LIKE t")
         client.execute("ALTER SOURCE s ADD TABLE u; ALTER SOURCE s ADD TABLE v")
@@ -107,6 +109,11 @@ def ddl_that_a_filter_hid_in_a_pause_is_noticed():
         assert rows(client, "t") == []
 
 
+def hold_up_reads(origin, pool, seconds):
+    pool.submit(origin.ask, f"LOCK TABLES t WRITE; DO sleep({seconds})")
+    until(lambda: origin.ask("SHOW OPEN TABLES FROM shop WHERE in_use"))
+
+
 @case
 def no_new_change_is_shown_before_a_comparison_that_is_held_up():
     """G-51: a lock stands for a large table."""
@@ -116,6 +123,74 @@ def no_new_change_is_shown_before_a_comparison_that_is_held_up():
             origin.insert(3)
             origin.restart()
             origin.insert(4)
-            pool.submit(origin.ask, "LOCK TABLES t WRITE; DO sleep(300)")
-            until(lambda: origin.ask("SHOW OPEN TABLES FROM shop WHERE in_use"))
+            hold_up_reads(origin, pool, 300)
         assert not happens(lambda: [b"4", None] in rows(client, "t"), 60), f"it is {state(client)}, and has row 4 without row 3"
+
+
+def expect_old_or_new(client, old, new):
+    """Every read of t has the old rows or the new, until it has the new."""
+
+    def is_new():
+        seen = rows(client, "t")
+        assert seen in (old, new), f"it is {state(client)}, and has {seen!s:.200}, which the server never had"
+        return seen == new
+
+    assert happens(lambda: any(is_new() for _ in range(50)), 90), state(client)
+
+
+@case
+def no_backlog_is_shown_before_a_comparison():
+    """G-51: it is too long to be held in memory, and its end overwrites the row that the log has missed."""
+    with mirrored() as (origin, client):
+        origin.ask("ALTER TABLE t ADD body longtext")
+        origin.expect_mirror(client, "t")
+        old = rows(client, "t")
+        with paused(client):
+            origin.restart("--skip-log-bin")
+            origin.ask("UPDATE t SET n = 1 WHERE id = 2")
+            origin.restart()
+            origin.ask("UPDATE t SET body = repeat(uuid(), 10000) WHERE id = 1;" * 60 + "UPDATE t SET n = 2, body = NULL")
+        expect_old_or_new(client, old, origin.ask("SELECT * FROM t"))
+
+
+@case
+def the_copy_of_one_table_shows_no_change_of_another_before_its_comparison():
+    """G-51"""
+    with ThreadPoolExecutor() as pool, mirrored() as (origin, client):
+        origin.ask("CREATE TABLE u (id int PRIMARY KEY)")
+        old = rows(client, "t")
+        with paused(client):
+            client.execute("ALTER SOURCE s ADD TABLE u")
+            origin.restart("--skip-log-bin")
+            origin.insert(3)
+            origin.restart()
+            origin.insert(4)
+            new = origin.ask("SELECT * FROM t")
+            hold_up_reads(origin, pool, 10)
+        expect_old_or_new(client, old, new)
+
+
+def upgrade_beside_a_restart(unlogged):
+    """`1cfe6aed` copied t from a MariaDB that had run these same statements, so MYSQLD will not do. Returns how many rows have been copied in all."""
+    with RestorableMysql() as origin:
+        origin.ask(f"{TABLE}; ALTER USER feeder IDENTIFIED BY ''; INSERT INTO t VALUES (1, 1)")
+        origin.restart("--skip-log-bin")
+        origin.ask(unlogged)
+        origin.restart()
+        origin.insert(2)
+        with upgraded(Path(__file__).with_name("old-mysql-source.tar.gz")) as client:
+            origin.expect_mirror(client, "t")
+            until(lambda: state(client) == ("following", None))
+            return copied(client)
+
+
+@case
+def a_source_of_the_release_is_compared_after_the_upgrade():
+    """G-60"""
+    assert upgrade_beside_a_restart("UPDATE t SET n = 7") > 1
+
+
+@case
+def a_source_of_the_release_is_compared_after_the_upgrade_control():
+    """G-60"""
+    assert upgrade_beside_a_restart("DO 0") == 1, "the upgrade has caused a copy"

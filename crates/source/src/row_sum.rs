@@ -1,6 +1,5 @@
 //! A checksum of a table's rows, in any order and as the mirror stores them, so that no spelling of a value matters.
 
-use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
@@ -14,41 +13,47 @@ use silt_sql::types::TimeZone;
 use silt_txn::values::{assign, syntax};
 use silt_txn::workspace::Workspace;
 
-use crate::changes::MirrorRows;
+use crate::changes::{MirrorRows, SentChange};
 use crate::run::SourceRun;
 use crate::shards;
-
-pub(crate) type StoredKeys = HashSet<Vec<u8>>;
 
 #[derive(Default, PartialEq)]
 pub(crate) struct RowSum(u64);
 
 impl RowSum {
-    pub fn add(&mut self, batch: &Batch, left_out: &StoredKeys) -> Result<()> {
+    pub fn add(&mut self, batch: &Batch) -> Result<()> {
         for change in batch.iter() {
             let (_, change) = change?;
-            if let Action::Upsert { row } = change.action
-                && !left_out.contains(change.key)
-            {
+            if let Action::Upsert { row } = change.action {
                 self.0 = self.0.wrapping_add(BuildHasherDefault::<DefaultHasher>::new().hash_one(row));
             }
         }
         Ok(())
     }
 
+    /// Adds their new rows, and takes their old ones away, which must be whole.
+    pub fn add_changes(&mut self, changes: &[SentChange], rows: &mut MirrorRows) -> Result<()> {
+        let mut lost = Self::default();
+        changes.iter().flat_map(|change| &change.old).try_for_each(|row| rows.add(row, false))?;
+        lost.add(&rows.take_batch())?;
+        self.0 = self.0.wrapping_sub(lost.0);
+        changes.iter().flat_map(|change| &change.new).try_for_each(|row| rows.add(row, false))?;
+        self.add(&rows.take_batch())
+    }
+
     /// Adds what [`scan_mirror`] gives.
-    pub async fn add_scan(&mut self, mut scan: RowStream, rows: &mut MirrorRows, left_out: &StoredKeys) -> Result<()> {
+    pub async fn add_scan(&mut self, mut scan: RowStream, rows: &mut MirrorRows) -> Result<()> {
         while let Some(batch) = scan.try_next().await? {
             let outputs = assign::outputs(&batch, &TimeZone::utc())?;
             for row in 0..batch.num_rows() {
                 rows.upsert_output(&outputs, row)?;
                 if rows.is_full() {
-                    self.add(&rows.take_batch(), left_out)?;
+                    self.add(&rows.take_batch())?;
                     tokio::task::yield_now().await;
                 }
             }
         }
-        self.add(&rows.take_batch(), left_out)
+        self.add(&rows.take_batch())
     }
 }
 

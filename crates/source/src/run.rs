@@ -32,8 +32,6 @@ pub(crate) struct SourceRun {
     pub position: u64,
     /// Whether a shard has turned out too large for one commit, so that its next copy must be made in pieces.
     pub needs_pieces: bool,
-    /// How many of its tables an unfinished comparison has found the same.
-    pub compared_tables: usize,
     /// What reading ahead has proved of new partitions.
     pub surviving_rows: SurvivingRows,
     /// The numbers by which the server can later show that it has the history that was followed. They are committed with each position.

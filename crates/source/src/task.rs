@@ -47,7 +47,6 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
         source,
         position,
         needs_pieces: false,
-        compared_tables: 0,
         surviving_rows: Default::default(),
         witness: Vec::new(),
     };

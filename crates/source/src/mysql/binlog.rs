@@ -201,25 +201,37 @@ pub(super) fn types_suit(types: &[LoggedType], table: &OriginTable) -> bool {
     types.len() >= table.columns.len() && types.iter().zip(&table.columns).all(|(ty, column)| ty.suits(column))
 }
 
+/// Which values of a change's old row are read. The others are left null.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OldValues {
+    Key,
+    All,
+}
+
+/// `old` is given if the change has an old row.
 pub(super) fn next_change(
     rows: &mut MysqlPacket,
     types: &[LoggedType],
     table: &OriginTable,
-    has_old: bool,
+    old: Option<OldValues>,
     has_new: bool,
 ) -> Result<SentChange> {
-    let old = has_old.then(|| next_row(rows, types, table, true)).transpose()?;
+    let old = old.map(|values| next_row(rows, types, table, values == OldValues::Key)).transpose()?;
     let new = has_new.then(|| next_row(rows, types, table, false)).transpose()?;
     Ok(SentChange::new(old, new))
 }
 
-/// Of an old row, only the key is read.
-fn next_row(rows: &mut MysqlPacket, types: &[LoggedType], table: &OriginTable, is_old: bool) -> Result<SentRow> {
+fn next_row(
+    rows: &mut MysqlPacket,
+    types: &[LoggedType],
+    table: &OriginTable,
+    reads_only_key: bool,
+) -> Result<SentRow> {
     let (nulls, mut row) = (rows.bytes(types.len().div_ceil(8))?, Vec::with_capacity(types.len()));
     for (at, ty) in types.iter().enumerate() {
         match (table.columns.get(at), is_set(&nulls, at)) {
             (Some(_), true) => row.push(SentValue::Null),
-            (Some(column), false) if is_old && column.key_place.is_none() => {
+            (Some(column), false) if reads_only_key && column.key_place.is_none() => {
                 ty.skip(rows)?;
                 row.push(SentValue::Null);
             }

@@ -1,189 +1,221 @@
-//! Compares the mirrors' rows with the server's, once that has restarted or been replaced.
+//! Compares the mirrors' rows with the server's, once that has restarted or been replaced. Nothing is followed until it has ended.
 //!
 //! A [witness](super::witness) proves only the log. Meanwhile the server may have run without it, or had its tables put back, and a
-//! replica may have skipped transactions or had its own. No lock is taken: the log brings two snapshots to one position.
+//! replica may have skipped transactions or had its own. No lock is taken: the log brings both sides' checksums to one position.
 //!
 //! ```text
 //! the log   ──────┬──────────────────────────┬───────────────────────────┬────▶
-//!           the mirror has   earlier   the server's snapshot   later   neither has
-//!           all up to here             has all up to here              any from here
+//!           the mirror has             the server's snapshot      neither has any from
+//!           all up to here             has all up to here         here, so both go there
 //! ```
 //!
-//! A row that was written `earlier` counts for the mirror as the log has it. One that was written `later` counts for neither.
+//! The mirror's sum loses each old row of the log and gains each new one, so a backlog of any length takes no memory. An old row
+//! that the mirror never had spoils the sum, as it should. The snapshot is [patched](super::patch), as that of a copy is.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use futures::FutureExt;
-use silt_core::catalog::{MirroredTable, SourceState};
+use silt_core::catalog::{MirrorState, MirroredTable, OriginTable, SourceState};
 use silt_core::{Error, Result};
 use silt_log::ddl::SourceEvent;
-use tokio::time::{Instant, sleep, timeout};
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, sleep};
 
-use super::binlog::LogStart;
-use super::connection::{MysqlConnection, is_one_too_many};
+use super::binlog::{LogStart, OldValues};
+use super::connection::MysqlConnection;
 use super::copy::{KeyRange, SnapshotReader};
 use super::describe::{describe, has_same_columns};
-use super::follow::{commit_numbers, follow, known_gtids};
+use super::excerpt::{ExcerptStep, LogExcerpt};
+use super::follow::{commit_numbers, known_gtids};
 use super::gtids::GtidSet;
-use super::patch::{TablePatch, read_patches};
-use super::server::{ServerState, executed, log_end};
-use super::witness::{BinlogWitness, LogProbe, LogReader};
-use crate::changes::MirrorRows;
+use super::patch::{MAX_PATCH_BYTES, TablePatch};
+use super::server::{ServerState, executed_text, log_end};
+use super::witness::LogProbe;
+use crate::changes::{MirrorRows, SentChange};
 use crate::copy_rows::{RangeReader, fill};
-use crate::row_sum::{RowSum, StoredKeys, scan_mirror};
-use crate::run::{SourceRun, SourceSetback, table_in};
+use crate::row_sum::{RowSum, scan_mirror};
+use crate::run::{SourceRun, is_lasting, table_in};
 use crate::socket::{malformed, number};
 
-/// Beside the witness's numbers, this is 1 until a comparison has ended.
+/// Among the witness's numbers. The mirrors whose ids are at least one less than this have yet to be compared, unless it is zero.
 pub(super) const UNCOMPARED: &str = "uncompared";
-/// A comparison that takes longer goes on while the source follows.
-const LONGEST_HOLD: Duration = Duration::from_secs(20);
-/// A try that fails is followed by a rest of so many times its length.
-const REST_RATIO: u32 = 3;
-const SHORTEST_REST: Duration = Duration::from_secs(1);
-const COMPARING: &str = "comparing its rows with those of the server, which has restarted or been replaced";
+pub(super) const ALL_MIRRORS: u64 = 1;
+/// How often it commits how far it has got.
+const NOTE_INTERVAL: Duration = Duration::from_secs(2);
+const LONGEST_COMMIT: Duration = Duration::from_secs(20);
+const COMPARING: &str = "comparing its rows with those of the server, which may have restarted or been replaced";
 
-enum TableVerdict {
-    Same,
-    /// The log is then trusted for none of the tables that have yet to be compared.
-    OtherRows,
-    /// That may be the work of DDL which the source has yet to read.
-    OtherDefinition,
-    /// The follower must give up its own for a while.
-    NeedsConnection,
+struct MirrorComparison<'a> {
+    run: &'a mut SourceRun,
+    server: ServerState,
+    /// The places of the tables that are left, of which the last is next.
+    places: Vec<usize>,
+    /// How far the log has been read. It is read only once, for all the tables.
+    gtids: GtidSet,
+    /// What that has added to the sums of those that it has changed, by their places.
+    gains: BTreeMap<usize, (MirrorRows, RowSum)>,
 }
 
-/// If it returns before the comparison has ended, the next call goes on from there.
-pub(super) async fn compare(run: &mut SourceRun, witness: BinlogWitness) -> Result<(), SourceSetback> {
-    let has_ended = CancellationToken::new();
-    let may_follow = has_ended.child_token();
-    let ending = has_ended.clone().drop_guard();
-    let comparing = first_difference(run.clone(), witness.server, may_follow.clone()).boxed();
-    let comparing = AbortOnDropHandle::new(tokio::spawn(async move {
-        let _ending = ending;
-        comparing.await
-    }));
-    if timeout(LONGEST_HOLD, may_follow.cancelled()).await.is_err() {
+/// Makes every table stale that it cannot find the same.
+pub(super) async fn compare(run: &mut SourceRun, server: ServerState, uncompared: u64) -> Result<()> {
+    let tables = run.source.tables.clone();
+    let mark = |place: &usize| u64::from(tables[*place].mirror.0) + 1;
+    let is_left = |place: &usize| tables[*place].state == MirrorState::Following && mark(place) >= uncompared;
+    let mut places = Vec::from_iter((0..tables.len()).filter(is_left));
+    places.sort_by_key(|place| std::cmp::Reverse(mark(place)));
+    let is_told = |run: &SourceRun| run.source.error.as_ref().is_some_and(|error| error.starts_with(COMPARING));
+    if !places.is_empty() && !is_told(run) {
         run.report(SourceState::Running, Some(COMPARING.into())).await?;
     }
-    if !has_ended.is_cancelled() {
-        let origin = witness.server.connect(&run.address()?).await?;
-        follow(run, origin, witness, Some(has_ended)).boxed().await?;
-    }
-    let (place, verdict) = comparing.await.map_err(Error::internal)??;
-    run.reread().await?;
-    run.compared_tables = place;
-    let source = run.source.clone();
-    let why = |what: &str| format!("the server's table \"{}\" has {what}", source.tables[place].origin.name);
-    match verdict {
-        TableVerdict::Same => {}
-        TableVerdict::OtherRows => {
-            let stale = SourceEvent::Stale((place..source.tables.len()).collect());
-            run.start_over(stale, &why("other rows than its log gave")).await?
+    let mut comparison = MirrorComparison { gtids: known_gtids(run)?, run, server, places, gains: BTreeMap::new() };
+    let mut noted_at = Instant::now();
+    while let Some(&place) = comparison.places.last() {
+        if noted_at.elapsed() > NOTE_INTERVAL {
+            commit_numbers(comparison.run, vec![(UNCOMPARED.into(), mark(&place))]).await?;
+            noted_at = Instant::now();
         }
-        TableVerdict::OtherDefinition => {
-            return Ok(run.start_over(SourceEvent::Stale(vec![place]), &why("been altered")).await?);
-        }
-        TableVerdict::NeedsConnection => return Ok(()),
+        // No `ALTER SOURCE` is needed to put any of its errors right.
+        comparison.judge(place).boxed().await.map_err(|error| Error::retry(error).context(COMPARING))?;
+        comparison.places.retain(|it| *it != place);
     }
-    Ok(commit_numbers(run, vec![(UNCOMPARED.into(), 0)]).await?)
+    commit_numbers(run, vec![(UNCOMPARED.into(), 0)]).await?;
+    if is_told(run) { run.report(SourceState::Running, None).await } else { Ok(()) }
 }
 
-async fn first_difference(
-    mut run: SourceRun,
-    server: ServerState,
-    may_follow: CancellationToken,
-) -> Result<(usize, TableVerdict)> {
-    let mut place = run.compared_tables;
-    while place < run.source.tables.len() {
-        let node = run.node.clone();
-        let turn = node.comparers.acquire().await.map_err(Error::internal)?;
-        let began = Instant::now();
-        let outcome = is_same(&mut run, server, place).boxed().await;
-        drop(turn);
-        match outcome {
-            Ok(TableVerdict::Same) => place += 1,
-            Ok(verdict) => return Ok((place, verdict)),
-            Err(error) => {
-                let needs_connection = is_one_too_many(&error);
-                run.report(SourceState::Running, Some(error.context(COMPARING).message)).await?;
-                may_follow.cancel();
-                sleep((REST_RATIO * began.elapsed()).max(SHORTEST_REST)).await;
-                if needs_connection {
-                    return Ok((place, TableVerdict::NeedsConnection));
+impl MirrorComparison<'_> {
+    async fn judge(&mut self, place: usize) -> Result<()> {
+        let node = self.run.node.clone();
+        let _turn = node.comparers.acquire().await.map_err(Error::internal)?;
+        let MirroredTable { origin: table, mirror, .. } = self.run.source.tables[place].clone();
+        let mut reader = SnapshotReader::new(self.server.connect(&self.run.address()?).await?).await?;
+        let visible = begin(&mut reader, &self.gtids).await?;
+        let end = log_end(&mut reader.origin).await?;
+        let found = describe(&mut reader.origin, [table.schema.clone(), table.name.clone()]).await?;
+        if !found.obstacles.is_empty() || !has_same_columns(&table, &found.table) {
+            return self.give_up(vec![place], "been altered").await;
+        }
+        let patch = self.read_log(place, &visible, &end).boxed().await?;
+        if !self.places.contains(&place) {
+            return Ok(());
+        }
+
+        let mut search = self.run.begin().await?;
+        let mirror = table_in(search.workspace(), mirror).await?;
+        let mut rows = MirrorRows::new(self.run, &mirror, &table)?;
+        let mut of_mirror = self.gains.remove(&place).map(|(_, gain)| gain).unwrap_or_default();
+        let scan = scan_mirror(self.run, search.workspace(), &mirror, &table).boxed().await?;
+        of_mirror.add_scan(scan, &mut rows).await?;
+        drop(search);
+        match sum_of_server(reader, &table, patch, &mut rows).await {
+            Ok(of_server) if of_server == of_mirror => Ok(()),
+            Err(error) if !is_lasting(&error) => Err(error),
+            // The log is then trusted for none of the others.
+            _ => self.give_up(self.places.clone(), "other rows than its log gave").await,
+        }
+    }
+
+    /// Reads on to the `end`. Returns the changes to this table that come after the `visible` ones.
+    async fn read_log(&mut self, place: usize, visible: &GtidSet, end: &(String, u64)) -> Result<TablePatch> {
+        let source = self.run.source.clone();
+        let places = self.places.clone();
+        let tables = Vec::from_iter(places.iter().map(|&place| &*source.tables[place].origin));
+        let log = LogProbe { run: self.run, server: self.server }.read(LogStart::Near(&self.gtids)).await?;
+        let mut excerpt = LogExcerpt::new(log, self.gtids.clone(), &tables, OldValues::All);
+        let mut patch = TablePatch::default();
+        let mut patch_bytes = 0;
+        for is_patching in [false, true] {
+            // What MySQL cannot send yet, no snapshot has.
+            while !self.places.is_empty()
+                && let Some(step) = excerpt
+                    .next(|log, gtids| gtids.covers(visible) && (!is_patching || log.has_ended || log.has_reached(end)))
+                    .await?
+            {
+                match step {
+                    ExcerptStep::Changes { table, changes, bytes } => {
+                        self.add_gain(places[table], &changes).await?;
+                        if is_patching && places[table] == place {
+                            patch.add(tables[table], changes)?;
+                            patch_bytes += bytes;
+                        }
+                    }
+                    ExcerptStep::Untold(untold) => {
+                        let untold = untold.into_iter().map(|table| places[table]).collect();
+                        self.give_up(untold, "had DDL, or changes for which its log has no rows").await?
+                    }
+                }
+                if patch_bytes > MAX_PATCH_BYTES {
+                    return Err(Error::retry("too much was written just as it began"));
                 }
             }
         }
+        self.gtids = excerpt.gtids;
+        Ok(patch)
     }
-    Ok((place, TableVerdict::Same))
+
+    async fn add_gain(&mut self, place: usize, changes: &[SentChange]) -> Result<()> {
+        let (rows, gain) = match self.gains.entry(place) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(absent) => {
+                let MirroredTable { origin, mirror, .. } = &self.run.source.tables[place];
+                let mirror = table_in(self.run.begin().await?.workspace(), *mirror).await?;
+                absent.insert((MirrorRows::new(self.run, &mirror, origin)?, RowSum::default()))
+            }
+        };
+        match gain.add_changes(changes, rows) {
+            Ok(()) => Ok(()),
+            Err(_) => self.give_up(vec![place], "had a value that Silt cannot hold").await,
+        }
+    }
+
+    /// `what` is said of the last of them.
+    async fn give_up(&mut self, mut places: Vec<usize>, what: &str) -> Result<()> {
+        places.retain(|place| self.places.contains(place));
+        self.places.retain(|place| !places.contains(place));
+        let Some(&last) = places.last() else { return Ok(()) };
+        let why = format!("the server's table \"{}\" has {what}", self.run.source.tables[last].origin.name);
+        self.run.start_over(SourceEvent::Stale(places), &why).boxed().await
+    }
 }
 
-async fn is_same(run: &mut SourceRun, server: ServerState, place: usize) -> Result<TableVerdict> {
-    run.position = run.node.position(&run.source).await?;
-    run.reread().await?;
-    let followed = known_gtids(run)?;
-    let MirroredTable { origin: table, mirror, .. } = &run.source.tables[place];
-    let mut search = run.begin().await?;
-    let mirror = table_in(search.workspace(), *mirror).await?;
-    let scan = scan_mirror(run, search.workspace(), &mirror, table).boxed().await?;
-
-    let mut reader = SnapshotReader::new(server.connect(&run.address()?).await?).await?;
-    let visible = begin(&mut reader).await?;
-    let found = describe(&mut reader.origin, [table.schema.clone(), table.name.clone()]).await?;
-    if !found.obstacles.is_empty() || !has_same_columns(table, &found.table) {
-        return Ok(TableVerdict::OtherDefinition);
-    }
-    let end = log_end(&mut reader.origin).await?;
-    if !visible.covers(&followed) {
-        return Err(Error::retry("the server has yet to commit a transaction that it sent"));
-    }
-
-    let behind = || Error::retry("the source has yet to catch up");
-    let mut log = LogProbe { run, server }.read(LogStart::Near(&followed)).await?;
-    let has_visible = |_: &LogReader, gtids: &GtidSet| gtids.covers(&visible);
-    let (gtids, earlier) = read_patches(&mut log, followed, has_visible, &[table]).await?.ok_or_else(behind)?;
-    // What MySQL cannot send yet, no snapshot has.
-    let has_all = |log: &LogReader, _: &GtidSet| log.has_ended || log.has_reached(&end);
-    let (_, later) = read_patches(&mut log, gtids, has_all, &[table]).await?.ok_or_else(behind)?;
-    drop(log);
-
-    let mut rows = MirrorRows::new(run, &mirror, table)?;
-    let (mut of_mirror, mut of_server) = (RowSum::default(), RowSum::default());
-    let later_keys = keys_of(&later[0], &mut rows)?;
-    let mut logged_keys = keys_of(&earlier[0], &mut rows)?;
-    logged_keys.extend(later_keys.iter().cloned());
-    of_mirror.add(&earlier[0].encode(&mut rows)?, &later_keys)?;
-    of_mirror.add_scan(scan, &mut rows, &logged_keys).await?;
-    drop(search);
-
-    let sql = reader.prepare(table, &KeyRange::whole()).await?;
+async fn sum_of_server(
+    mut reader: SnapshotReader,
+    table: &OriginTable,
+    patch: TablePatch,
+    rows: &mut MirrorRows,
+) -> Result<RowSum> {
+    let sql = reader.prepare(table, &KeyRange::whole(patch)).await?;
     reader.ask(&sql).await?;
-    while !fill(&mut reader, table, &mut rows).await? {
-        of_server.add(&rows.take_batch(), &later_keys)?;
+    let mut sum = RowSum::default();
+    while !fill(&mut reader, table, rows).await? {
+        sum.add(&rows.take_batch())?;
     }
-    of_server.add(&rows.take_batch(), &later_keys)?;
-    reader.finish().await?;
-    Ok(if of_mirror == of_server { TableVerdict::Same } else { TableVerdict::OtherRows })
+    sum.add(&rows.take_batch())?;
+    reader.finish().await.map(|()| sum)
 }
 
-fn keys_of(patch: &TablePatch, rows: &mut MirrorRows) -> Result<StoredKeys> {
-    patch.encode(rows)?.iter().map(|change| Ok(change?.1.key.to_vec())).collect()
-}
-
-/// Begins a snapshot, and returns transactions that it is sure to have.
-async fn begin(reader: &mut SnapshotReader) -> Result<GtidSet> {
-    let gtids = executed(&mut reader.origin).await?;
-    let end = log_end(&mut reader.origin).await?;
+/// Begins a snapshot that has all the `sent` transactions, and returns those that it is sure to have.
+async fn begin(reader: &mut SnapshotReader, sent: &GtidSet) -> Result<GtidSet> {
     let began = Instant::now();
+    let rest = async || {
+        sleep(began.elapsed().min(Duration::from_secs(1))).await;
+        match began.elapsed() < LONGEST_COMMIT {
+            true => Ok(()),
+            false => Err(Error::retry("the server is slow to commit what it has logged")),
+        }
+    };
+    // MySQL sends a transaction before it counts it, and its set has gaps while transactions commit side by side.
+    let gtids = loop {
+        match GtidSet::parse(&executed_text(&mut reader.origin).await?) {
+            Ok(gtids) if gtids.covers(sent) => break gtids,
+            _ => rest().await?,
+        }
+    };
+    let end = log_end(&mut reader.origin).await?;
     reader.begin().await?;
     // MariaDB counts a transaction once it is logged, which is before it commits.
     while reader.origin.is_mariadb && !snapshot_reaches(&mut reader.origin, &end).await? {
-        if began.elapsed() > LONGEST_HOLD {
-            return Err(Error::retry("the server is slow to commit what it has logged"));
-        }
-        sleep(began.elapsed().min(SHORTEST_REST)).await;
+        rest().await?;
         reader.begin().await?;
     }
     Ok(gtids)

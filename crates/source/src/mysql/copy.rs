@@ -100,9 +100,8 @@ async fn begin_with_patches(
     let awaits_end = !origin.is_mariadb && end.0 == end_before.0;
     // The user may have no connection to spare.
     origin.quit().await?;
-    let mut log = probe.read(if awaits_end { LogStart::After(&start) } else { LogStart::Near(&start) }).await?;
-    let patched = read_patches(&mut log, start, |log, _| log.has_reached(&end), tables).await?;
-    drop(log);
+    let log = probe.read(if awaits_end { LogStart::After(&start) } else { LogStart::Near(&start) }).await?;
+    let patched = read_patches(log, start, &end, tables).await?;
     *origin = probe.server.connect(&probe.run.address()?).await?;
     Ok(patched)
 }
@@ -171,8 +170,8 @@ pub(super) struct KeyRange {
 }
 
 impl KeyRange {
-    pub fn whole() -> Self {
-        Self { condition: "true".into(), ..Self::default() }
+    pub fn whole(patch: TablePatch) -> Self {
+        Self { condition: "true".into(), patch: Arc::new(patch), is_last: true }
     }
 }
 

@@ -11,9 +11,8 @@ use silt_core::{Result, UnixMillis};
 use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
 use tokio::time::{Instant, sleep_until};
-use tokio_util::sync::CancellationToken;
 
-use super::binlog::{self, BinlogEvent, LogStart};
+use super::binlog::{self, BinlogEvent, LogStart, OldValues};
 use super::connection::{MysqlConnection, MysqlPacket};
 use super::describe::{describe, has_same_columns};
 use super::gtids::GtidSet;
@@ -40,21 +39,17 @@ pub(super) async fn commit_numbers(run: &mut SourceRun, numbers: Vec<(String, u6
     run.commit_ddl(transaction, run.position).await
 }
 
-/// The server must have shown the witness, here and below. It returns only if it is given an `end`.
+/// The server must have shown the witness, here and below.
 pub(super) async fn follow(
     run: &mut SourceRun,
     mut origin: MysqlConnection,
     witness: BinlogWitness,
-    end: Option<CancellationToken>,
 ) -> Result<(), SourceSetback> {
     let server = witness.server;
     let mut follower = BinlogFollower::start(run, &mut origin, witness).await?;
-    // What is to end it may need the user's other connection.
-    if end.is_none() {
-        let run = &follower.applier.run;
-        follower.ends = watch(SourceRun::clone(run), server.connect(&run.address()?).await?, server);
-    }
-    let outcome = follower.reach(&mut origin, None, end.unwrap_or_default()).await;
+    let run = &follower.applier.run;
+    follower.ends = watch(SourceRun::clone(run), server.connect(&run.address()?).await?, server);
+    let outcome = follower.reach(&mut origin, None).await;
     follower.applier.conclude(outcome).await
 }
 
@@ -67,7 +62,7 @@ pub(super) async fn follow_to(
 ) -> Result<Transaction, SourceSetback> {
     let mut follower = BinlogFollower::start(run, &mut origin, witness).await?;
     let outcome = async {
-        follower.reach(&mut origin, Some(&goal), CancellationToken::new()).await?;
+        follower.reach(&mut origin, Some(&goal)).await?;
         Ok(follower.applier.take_settled().await?)
     };
     let outcome = outcome.await;
@@ -119,12 +114,7 @@ impl<'a> BinlogFollower<'a> {
         })
     }
 
-    async fn reach(
-        &mut self,
-        origin: &mut MysqlConnection,
-        goal: Option<&GtidSet>,
-        end: CancellationToken,
-    ) -> Result<(), SourceSetback> {
+    async fn reach(&mut self, origin: &mut MysqlConnection, goal: Option<&GtidSet>) -> Result<(), SourceSetback> {
         let mut is_due = false;
         loop {
             while let Some(packet) = origin.take_arrived()? {
@@ -154,7 +144,6 @@ impl<'a> BinlogFollower<'a> {
             }
             tokio::select! {
                 biased;
-                () = end.cancelled() => return Ok(self.applier.settle().await?),
                 outcome = self.applier.settle(), if self.applier.is_committing() => outcome?,
                 Some(end) = self.ends.next() => {
                     self.awaited_end.get_or_insert(end?);
@@ -235,7 +224,8 @@ impl<'a> BinlogFollower<'a> {
                 }
                 while !rows.0.is_empty() {
                     let bytes_before = rows.0.len();
-                    let change = binlog::next_change(&mut rows, types, &origin, has_old, has_new)?;
+                    let change =
+                        binlog::next_change(&mut rows, types, &origin, has_old.then_some(OldValues::Key), has_new)?;
                     self.applier.change(*place, change, bytes_before - rows.0.len()).await?;
                 }
             }

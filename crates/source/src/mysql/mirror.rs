@@ -6,7 +6,7 @@ use silt_core::{Error, Result};
 use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
 
-use super::compare::{UNCOMPARED, compare};
+use super::compare::{ALL_MIRRORS, UNCOMPARED, compare};
 use super::connection::{MysqlConnection, is_gap};
 use super::copy::snapshot;
 use super::follow::{commit_numbers, follow, follow_to, known_gtids};
@@ -25,9 +25,12 @@ pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
         return copy(run, origin, server, None).boxed().await;
     }
     let numbers = run.committed_witness().await?;
-    let was_uncompared = numbers.iter().any(|(name, _)| name == UNCOMPARED);
+    let mut uncompared = numbers.iter().find(|(name, _)| name == UNCOMPARED).map_or(0, |(_, number)| *number);
     let known = BinlogWitness::from_numbers(numbers);
-    let is_uncompared = was_uncompared || known.as_ref().is_some_and(|known| known.server.life != server.life);
+    // Without a witness, nothing tells whether the server has restarted.
+    if known.as_ref().is_none_or(|known| known.server.life != server.life) {
+        uncompared = ALL_MIRRORS;
+    }
     let is_meant = match &known {
         Some(known) => {
             known.server.installation == server.installation
@@ -41,19 +44,20 @@ pub(crate) async fn mirror(run: &mut SourceRun) -> Result<(), SourceSetback> {
         ServerHistory::Doubted(why) => return Ok(run.forget_position(why).await?),
     };
     if known.as_ref() != Some(&witness) {
-        run.compared_tables = 0;
         let mut numbers = witness.numbers();
-        numbers.push((UNCOMPARED.into(), is_uncompared.into()));
+        numbers.push((UNCOMPARED.into(), uncompared));
         commit_numbers(run, numbers).await?;
+    }
+    // This comes before a copy too, since that follows the other tables to its snapshot.
+    if uncompared > 0 {
+        origin.quit().await?;
+        return Ok(compare(run, server, uncompared).boxed().await?);
     }
     let outcome = if run.source.needs_copy() {
         copy(run, origin, server, Some(witness)).boxed().await
-    } else if is_uncompared {
-        origin.quit().await?;
-        compare(run, witness).boxed().await
     } else {
         run.report(SourceState::Running, None).await?;
-        follow(run, origin, witness, None).boxed().await.map(drop)
+        follow(run, origin, witness).boxed().await
     };
     match outcome {
         Err(SourceSetback::Error(error)) if is_gap(&error) => {
@@ -141,6 +145,10 @@ async fn catch_up(
         Some(proved) if follows_any(run) && !known_gtids(run)?.covers(&goal) => {
             let mut origin = MysqlConnection::open(&run.address()?).await?;
             let server = ServerState::read(&mut origin).await?;
+            // A replica's log may lack the rows of a transaction that it has skipped.
+            if server.installation != at_goal.server.installation {
+                return Err(Error::retry("another server has taken over during a copy").into());
+            }
             if server != at_goal.server
                 && let ServerHistory::Doubted(why) =
                     history(run, &mut origin, server, &goal, Some(&at_goal)).boxed().await?

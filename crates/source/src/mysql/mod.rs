@@ -8,6 +8,7 @@ mod compare;
 mod connection;
 mod copy;
 mod describe;
+mod excerpt;
 mod follow;
 mod gtids;
 mod json;

@@ -10,19 +10,18 @@
 use std::collections::BTreeMap;
 
 use silt_core::catalog::OriginTable;
-use silt_core::change::Batch;
 use silt_core::{Result, Value, key};
 use silt_sql::types::{TimeZone, input};
 
-use super::binlog::{self, BinlogEvent};
+use super::binlog::OldValues;
+use super::excerpt::{ExcerptStep, LogExcerpt};
 use super::gtids::GtidSet;
-use super::statement::{StatementKind, may_concern};
 use super::witness::LogReader;
-use crate::changes::MirrorRows;
+use crate::changes::SentChange;
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::socket::malformed;
 
-const MAX_PATCH_BYTES: usize = 32 << 20;
+pub(super) const MAX_PATCH_BYTES: usize = 32 << 20;
 
 /// What became of each row of one table that was written, by its key.
 #[derive(Clone, Default)]
@@ -43,8 +42,16 @@ impl TablePatch {
         self.0.values().filter(|it| !it.is_delete).map(|it| it.row.clone()).collect()
     }
 
-    pub fn encode(&self, rows: &mut MirrorRows) -> Result<Batch> {
-        self.0.values().try_for_each(|it| rows.add(&it.row, it.is_delete)).map(|()| rows.take_batch())
+    pub fn add(&mut self, table: &OriginTable, changes: Vec<SentChange>) -> Result<()> {
+        for SentChange { old, new } in changes {
+            if let Some(row) = old {
+                self.0.insert(key_of(table, &row)?, LastChange { row, is_delete: true });
+            }
+            if let Some(row) = new {
+                self.0.insert(key_of(table, &row)?, LastChange { row, is_delete: false });
+            }
+        }
+        Ok(())
     }
 }
 
@@ -60,61 +67,25 @@ fn key_of(table: &OriginTable, row: &SentRow) -> Result<Vec<u8>> {
     Ok(key)
 }
 
-/// Reads the log from after `gtids` until it `is_done`. Returns the set there and each table's patch, unless the log has too much
-/// for the tables, or more than rows.
+/// Reads the log from after `gtids` to the `end`. Returns the set there and each table's patch, unless the log has too much for the
+/// tables, or more than rows.
 pub(super) async fn read_patches(
-    log: &mut LogReader,
-    mut gtids: GtidSet,
-    is_done: impl Fn(&LogReader, &GtidSet) -> bool,
+    log: LogReader,
+    gtids: GtidSet,
+    end: &(String, u64),
     tables: &[&OriginTable],
 ) -> Result<Option<(GtidSet, Vec<TablePatch>)>> {
+    let mut excerpt = LogExcerpt::new(log, gtids, tables, OldValues::Key);
     let mut patches = vec![TablePatch::default(); tables.len()];
-    let mut mapped = BTreeMap::new();
-    let mut bytes = 0;
-    while !(log.trail.is_between() && is_done(log, &gtids)) {
-        let Some(event) = log.next().await? else { return Ok(is_done(log, &gtids).then_some((gtids, patches))) };
-        let is_usable = match event {
-            BinlogEvent::Begin { gtid, .. } => {
-                mapped.clear();
-                gtids.add(gtid).is_some()
+    let mut all_bytes = 0;
+    while let Some(step) = excerpt.next(|log, _| log.has_ended || log.has_reached(end)).await? {
+        match step {
+            ExcerptStep::Changes { table, changes, bytes } if all_bytes + bytes <= MAX_PATCH_BYTES => {
+                all_bytes += bytes;
+                patches[table].add(tables[table], changes)?;
             }
-            BinlogEvent::Table { id, schema, name, types } => {
-                let Some(at) = tables.iter().position(|it| it.schema == schema && it.name == name) else { continue };
-                let types = binlog::column_types(types)?;
-                let is_suited = binlog::types_suit(&types, tables[at]);
-                mapped.insert(id, (at, types));
-                is_suited
-            }
-            BinlogEvent::Rows { table, has_old, has_new, mut rows } => {
-                let Some((at, types)) = mapped.get(&table) else { continue };
-                let is_whole = binlog::has_whole_rows(&mut rows, usize::from(has_old) + usize::from(has_new))?;
-                // A slice would keep all that arrived with it.
-                rows.0 = rows.0.to_vec().into();
-                bytes += rows.0.len();
-                while is_whole && !rows.0.is_empty() && bytes <= MAX_PATCH_BYTES {
-                    let change = binlog::next_change(&mut rows, types, tables[*at], has_old, has_new)?;
-                    if let Some(old) = change.old {
-                        patches[*at].0.insert(key_of(tables[*at], &old)?, LastChange { row: old, is_delete: true });
-                    }
-                    if let Some(new) = change.new {
-                        patches[*at].0.insert(key_of(tables[*at], &new)?, LastChange { row: new, is_delete: false });
-                    }
-                    bytes += (types.len() + 2) * size_of::<SentValue>();
-                }
-                is_whole && bytes <= MAX_PATCH_BYTES
-            }
-            BinlogEvent::Statement { schema, text, kind: StatementKind::Ddl } => {
-                !tables.iter().any(|table| may_concern(&text, &schema, table))
-            }
-            BinlogEvent::Statement { kind: StatementKind::Other, .. } | BinlogEvent::Unfollowable(_) => false,
-            BinlogEvent::UnreadableRows { table } => !mapped.contains_key(&table),
-            BinlogEvent::Statement { kind: StatementKind::Rollback | StatementKind::RollbackToSavepoint, .. }
-            | BinlogEvent::Prepared => mapped.is_empty(),
-            _ => true,
-        };
-        if !is_usable {
-            return Ok(None);
+            _ => return Ok(None),
         }
     }
-    Ok(Some((gtids, patches)))
+    Ok(excerpt.log.has_reached(end).then_some((excerpt.gtids, patches)))
 }
