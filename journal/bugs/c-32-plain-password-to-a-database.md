@@ -6,8 +6,18 @@
 
 **Cause.** TLS was taken as enough, though no certificate had been checked. Without TLS, MySQL's password was encrypted for a key that the same stranger had sent.
 
-**Fix.** It is sent only if the URL has `sslrootcert`. MySQL asks for it by default, after each restart, so `CREATE SOURCE` refuses a login that works only until then. MySQL on a loopback address is excused, since no network lies between.
+**Fix.** The first fix asked for `sslrootcert` everywhere. An independent test, by a model, called that too wide: it broke the first example of the released manual for MySQL, and only at the server's next restart.
+What is promised is that the options mean what they do in libpq, and that a plain password goes only over TLS. Anything stricter must gain more than it breaks.
 
-**Test.** `mysqls_whole_password_goes_only_to_a_verified_server`, and `each_sslmode_lets_in_what_libpq_does`.
+| login | the server's own client | what a verified server gains, and costs | now |
+|---|---|---|---|
+| PostgreSQL's plain password | libpq sends it to anyone. | Nobody can ask a user of SCRAM for it, at no cost to that user. One of LDAP opens other doors too. | Verified, by `sslrootcert` or else by the system's authorities and the host's name. |
+| [Kafka's `PLAIN`](c-32-plain-password-to-kafka.md) | With TLS, it checks by the system's authorities. | The same check breaks no URL of a broker with a public certificate. | The same. |
+| `caching_sha2_password`, with TLS | `mysql` sends it, and checks nothing. | Every default set-up breaks, since its certificate is self-made. Whoever could take the password could relay the login anyway. | Sent. `sslrootcert` checks the server, as it always did. |
+| The same, with no TLS | `mysql` refuses, unless told otherwise. | Only a server whose TLS was turned off is affected. | Refused, unless the URL has `sslmode=disable` or a loopback address. |
 
-**Cost.** Sources that log in so wait until their URL has `sslrootcert`.
+So with no `sslrootcert`, an impostor with any certificate can still get MySQL's password, as it can from `mysql`. Pinning the first certificate would stop that, and would also stop every source at a failover. It was not built.
+
+**Test.** `each_sslmode_lets_in_what_libpq_does`, `a_plain_password_goes_to_a_server_that_the_system_trusts` and `mysqls_whole_password_needs_tls_unless_that_is_disabled`.
+
+**Cost.** A source waits for a new URL if it sends a plain password to a server with a private authority, or MySQL's to one with no TLS.

@@ -6,8 +6,8 @@
 
 **Cause.** The login asked only whether the connection was encrypted.
 
-**Fix.** It also needs `sslrootcert`. SCRAM is as before, since it shows no password.
+**Fix.** The broker must also be verified, by `sslrootcert` or else by the system's authorities. [The same bug of databases](c-32-plain-password-to-a-database.md) has the reasoning. SCRAM is as before, since it shows no password.
 
 **Test.** `source_kafka_connecting.a_plain_password_goes_only_to_a_verified_broker`.
 
-**Cost.** Such a source waits after the upgrade until it has a new `CONNECTION`.
+**Cost.** If a private authority signed the broker's certificate, such a source waits after the upgrade until it has a new `CONNECTION`.

@@ -1,16 +1,19 @@
 """A source's connection, with libpq as the judge of each URL."""
 
 import itertools
+import os
 import pathlib
 import shutil
 import socket
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
 from harness import SILT, Cluster, case, outcome
-from source_mysql import MYSQLD, URL, Mysql
+from source_mysql import MYSQLD, URL
+from source_mysql_history import RestorableMysql
 from sources import PASSWORD, Origin, expect_mirror, refusal
 
 MODES = "disable", "allow", "prefer", "require", "verify-ca", "verify-full"
@@ -67,7 +70,7 @@ def each_sslmode_lets_in_what_libpq_does():
 
 
 @case
-def mysqls_whole_password_goes_only_to_a_verified_server():
+def mysqls_whole_password_needs_tls_unless_that_is_disabled():
     """C-32: the address is the case's own, in its namespace. MariaDB never asks for the whole password, so a mock does."""
     host = "192.0.2.1"
     subprocess.run(["ip", "address", "add", f"{host}/32", "dev", "lo"], check=True)
@@ -90,11 +93,39 @@ def mysqls_whole_password_goes_only_to_a_verified_server():
             answer = pool.submit(ask_for_the_password, listener)
             said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
             assert answer.result() == b"" and "sslrootcert" in said and PASSWORD not in said, said
+            answer = pool.submit(ask_for_the_password, listener)
+            said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}?sslmode=disable' FOR ALL TABLES")
+            assert answer.result() == b"\x02", f"it has not asked for the server's key: {said}"
         if not MYSQLD:
             return
-        with Mysql(f"--bind-address={host}") as origin:
+        with RestorableMysql(f"--bind-address={host}") as origin:
             origin.ask("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-            assert "sslrootcert" in refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
-            client.execute(f"CREATE SOURCE s FROM MYSQL '{url}?sslmode=verify-ca&sslrootcert={origin.dir}/data/ca.pem' FOR ALL TABLES")
+            said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
+            assert not said, said
+            client.execute(f"ALTER SOURCE s CONNECTION '{url}?sslmode=verify-ca&sslrootcert={origin.dir}/data/ca.pem'")
             origin.expect_mirror(client, "t")
+            origin.restart("--tls-version=")
+            client.execute(f"ALTER SOURCE s CONNECTION '{url}?sslmode=disable'")
             assert "once it restarts" in refusal(client, f"CREATE SOURCE other FROM MYSQL '{url}' FOR ALL TABLES")
+
+
+@case
+def a_plain_password_goes_to_a_server_that_the_system_trusts():
+    """C-32: the certificate lacks the second address."""
+    with tempfile.TemporaryDirectory() as certs:
+        subprocess.run([SILT, "certs", "--dir", certs], check=True, capture_output=True)
+        os.environ["SSL_CERT_FILE"] = f"{certs}/ca.crt"
+        with Origin() as origin, Cluster() as cluster:
+            origin.owner().execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (0)")
+            for setting, name in ("cert", "node.crt"), ("key", "node.key"):
+                shutil.chown(shutil.copy(f"{certs}/node/{name}", origin.dir), "postgres")
+                origin.ask(f"ALTER SYSTEM SET ssl_{setting}_file = '{name}'")
+            origin.ask("ALTER SYSTEM SET ssl = on")
+            origin.ask("ALTER SYSTEM SET listen_addresses = '127.0.0.1,127.0.0.2'")
+            pathlib.Path(origin.dir, "pg_hba.conf").write_text("host all silt all trust\nhostssl all feeder all password\n")
+            origin.restart("fast")
+            client, create = cluster.connect(), f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR ALL TABLES"
+            assert "sslrootcert" in refusal(client, create.replace("127.0.0.1", "127.0.0.2")), "the password went to another name"
+            said = refusal(client, create)
+            assert not said, said
+            expect_mirror(client, origin.owner(), "t")

@@ -14,6 +14,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
 use crate::address::OriginAddress;
+use crate::tls::system_vouches_for;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
@@ -69,8 +70,15 @@ impl OriginSocket {
         Ok(Self { stream: Either::Right(Box::new(stream)), ..self })
     }
 
-    pub fn is_encrypted(&self) -> bool {
-        matches!(self.stream, Either::Right(_))
+    /// Whether the URL's authorities vouch for the server, or the system's if it names none. Only then may it be sent a plain password.
+    pub async fn is_verified(&self, address: &OriginAddress) -> Result<bool> {
+        let Either::Right(stream) = &self.stream else { return Ok(false) };
+        if address.tls.verifies_server() {
+            return Ok(true);
+        }
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        let name = address.host.clone().try_into().map_err(broken)?;
+        tokio::task::spawn_blocking(move || system_vouches_for(&chain, &name)).await.map_err(Error::internal)
     }
 
     /// Whether no network lies between this node and what answers.

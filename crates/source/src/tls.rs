@@ -95,7 +95,7 @@ impl TlsOptions {
     /// It reads the files anew, so a certificate can be replaced while a source runs.
     pub fn config(&self) -> Result<Arc<ClientConfig>> {
         let trusted = match &self.authorities {
-            _ if self.trusts_system => Some(rustls_native_certs::load_native_certs().certs),
+            _ if self.trusts_system => Some(system_authorities()),
             path => path.as_deref().map(certificates_in).transpose()?,
         };
         let provider = aws_lc_rs::default_provider();
@@ -113,6 +113,19 @@ impl TlsOptions {
         let config = builder.with_client_auth_cert(certificates_in(certificate)?, key);
         config.map(Arc::new).map_err(|error| unusable(certificate, error))
     }
+}
+
+fn system_authorities() -> Vec<CertificateDer<'static>> {
+    rustls_native_certs::load_native_certs().certs
+}
+
+/// Whether a server with this chain of certificates would have passed with `sslrootcert=system`.
+pub(crate) fn system_vouches_for(chain: &[CertificateDer<'_>], name: &ServerName<'_>) -> bool {
+    let algorithms = aws_lc_rs::default_provider().signature_verification_algorithms;
+    let check = ServerCheck { trusted: Some(system_authorities()), checks_name: true, algorithms };
+    chain
+        .split_first()
+        .is_some_and(|(own, rest)| check.verify_server_cert(own, rest, name, &[], UnixTime::now()).is_ok())
 }
 
 fn unusable(path: &Path, why: impl std::fmt::Display) -> Error {

@@ -54,7 +54,7 @@ impl BrokerConnection {
                 let is_genuine = self.authenticate(proof).await? == expected;
                 if is_genuine { Ok(()) } else { Err(broken("the server does not know the password")) }
             }
-            None if self.socket.is_encrypted() && address.tls.verifies_server() => {
+            None if self.socket.is_verified(address).await? => {
                 self.authenticate(format!("\0{user}\0{password}")).await.map(drop)
             }
             None => Err(broken(UNVERIFIED)),

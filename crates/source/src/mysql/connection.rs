@@ -12,7 +12,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::address::OriginAddress;
 use crate::socket::{CONNECT_TIMEOUT, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
-use crate::tls::{TlsMode, UNVERIFIED};
+use crate::tls::TlsMode;
+
+pub(super) const UNENCRYPTED: &str = "the whole password is sent only over TLS: turn that on and give the URL sslrootcert, or on a network that you trust give it sslmode=disable";
 
 /// Long passwords, the protocol of 4.1, transactions, its logins, and plugins for those.
 const CAPABILITIES: u32 = 0x1 | 0x200 | 0x2000 | 0x8000 | 0x8_0000;
@@ -142,7 +144,8 @@ impl MysqlConnection {
         )
         .await?;
         let password = [address.password.as_bytes(), &[0]].concat();
-        let is_trusted = me.socket.is_loopback() || (has_tls && address.tls.verifies_server());
+        // Its usual login needs the whole password, and its usual certificate is self-made. So any TLS will do, as for its own client.
+        let is_trusted = has_tls || address.tls.mode() == TlsMode::Disable || me.socket.is_loopback();
         loop {
             let mut reply = me.receive().await?;
             match (reply.number(1)?, &reply.0[..]) {
@@ -154,7 +157,7 @@ impl MysqlConnection {
                 }
                 (1, [3]) => me.relies_on_cached_password = !is_trusted,
                 // Whoever answers could also send a public key of their own.
-                (1, _) if !is_trusted => return Err(broken(UNVERIFIED)),
+                (1, _) if !is_trusted => return Err(broken(UNENCRYPTED)),
                 // The server has not seen this password since it started, and wants it whole.
                 (1, [4]) => me.send(if has_tls { &password } else { &[2] }).await?,
                 (1, key) => me.send(&encrypted(&masked(&password, &nonce), key).ok_or_else(malformed)?).await?,

@@ -3,13 +3,12 @@
 use silt_core::catalog::{OriginColumn, OriginTable};
 use silt_core::{ColumnType, Result};
 
-use super::connection::MysqlConnection;
+use super::connection::{MysqlConnection, UNENCRYPTED};
 use super::server::{identity, lacks};
 use super::values::kind;
 use crate::address::OriginAddress;
 use crate::postgres::describe::{FoundTable, quoted_name};
 use crate::socket::number;
-use crate::tls::UNVERIFIED;
 
 pub(super) fn identifier(name: &str) -> String {
     format!("`{}`", name.replace('`', "``"))
@@ -41,7 +40,7 @@ pub(crate) async fn inspect(
     let schemas = Vec::from_iter(found.iter().map(|found| found.table.schema.clone()));
     let mut lacks = Vec::from_iter(lacks(origin, &schemas).await?.into_iter().map(|lack| lack.text));
     if origin.relies_on_cached_password {
-        lacks.push(format!("the server will ask for the password once it restarts, and {UNVERIFIED}"));
+        lacks.push(format!("the server will ask for the password once it restarts, and {UNENCRYPTED}"));
     }
     Ok((identity(origin).await?, lacks, found))
 }

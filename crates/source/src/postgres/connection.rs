@@ -142,18 +142,16 @@ impl OriginConnection {
     }
 
     async fn greet(address: &OriginAddress, socket: OriginSocket, has_tls: bool, replication: &str) -> Result<Self> {
-        let OriginAddress { user, password, database, .. } = address;
+        let OriginAddress { user, database, .. } = address;
         let socket = if has_tls { socket.encrypt(address).await? } else { socket };
         let mut connection = Self { socket, session: OriginSession::default(), prepared: Vec::new() };
         let parameters = [("user", &**user), ("database", &**database), ("replication", replication)];
         connection.send(|out| frontend::startup_message(parameters.into_iter().chain(SESSION), out)).await?;
-        connection
-            .log_in(user, password.as_bytes(), has_tls && address.tls.verifies_server())
-            .await
-            .map(|()| connection)
+        connection.log_in(address).await.map(|()| connection)
     }
 
-    async fn log_in(&mut self, user: &str, password: &[u8], is_verified: bool) -> Result<()> {
+    async fn log_in(&mut self, address: &OriginAddress) -> Result<()> {
+        let password = address.password.as_bytes();
         let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
         loop {
             let (tag, mut body) = self.receive().await?;
@@ -165,10 +163,12 @@ impl OriginConnection {
             }
             match body.u32()? {
                 0 => {}
-                3 if is_verified => self.send(|out| frontend::password_message(password, out)).await?,
+                3 if self.socket.is_verified(address).await? => {
+                    self.send(|out| frontend::password_message(password, out)).await?
+                }
                 3 => return Err(broken(UNVERIFIED)),
                 5 => {
-                    let hash = md5_hash(user.as_bytes(), password, body.u32()?.to_be_bytes());
+                    let hash = md5_hash(address.user.as_bytes(), password, body.u32()?.to_be_bytes());
                     self.send(|out| frontend::password_message(hash.as_bytes(), out)).await?;
                 }
                 10 => self.send(|out| frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out)).await?,
