@@ -37,7 +37,8 @@ So it takes about as long as a copy, but writes nothing.
 
 A source that waits cannot work off a backlog first, and the backlog's rows fit no memory. But the checksum is a sum, and the log has each change's whole old row, so the old is subtracted and the new added.
 That is stricter too: it notices a row that changed unseen and was later overwritten, whose states in between would have been shown wrongly.
+But a sum has no order, and A-370's case failed at once: a replica's own insert and delete cancelled out, and were then followed after a later insert. A change that lies before the source's position in the log now leads to a copy.
 
 ## What remains
 
-A change under `sql_log_bin = 0` needs no restart, and so is found only at the next. The comparison of a table starts over if it is interrupted, and that of all if the server restarts again.
+A change under `sql_log_bin = 0` needs no restart, and so is found only at the next. Two runs without the log in one backlog are missed if the second exactly undoes the first. The comparison of a table starts over if it is interrupted, and that of all if the server restarts again.

@@ -31,7 +31,7 @@ use super::follow::{commit_numbers, known_gtids};
 use super::gtids::GtidSet;
 use super::patch::{MAX_PATCH_BYTES, TablePatch};
 use super::server::{ServerState, executed_text, log_end};
-use super::witness::LogProbe;
+use super::witness::{FollowedPart, LogProbe};
 use crate::changes::{MirrorRows, SentChange};
 use crate::copy_rows::{RangeReader, fill};
 use crate::row_sum::{RowSum, scan_mirror};
@@ -49,6 +49,8 @@ const COMPARING: &str = "comparing its rows with those of the server, which may 
 struct MirrorComparison<'a> {
     run: &'a mut SourceRun,
     server: ServerState,
+    /// A sum has no order, so it cannot tell that a change comes too late.
+    followed: FollowedPart,
     /// The places of the tables that are left, of which the last is next.
     places: Vec<usize>,
     /// How far the log has been read. It is read only once, for all the tables.
@@ -68,7 +70,9 @@ pub(super) async fn compare(run: &mut SourceRun, server: ServerState, uncompared
     if !places.is_empty() && !is_told(run) {
         run.report(SourceState::Running, Some(COMPARING.into())).await?;
     }
-    let mut comparison = MirrorComparison { gtids: known_gtids(run)?, run, server, places, gains: BTreeMap::new() };
+    let gtids = known_gtids(run)?;
+    let followed = LogProbe { run, server }.followed_part(&gtids).boxed().await?;
+    let mut comparison = MirrorComparison { run, server, followed, places, gtids, gains: BTreeMap::new() };
     let mut noted_at = Instant::now();
     while let Some(&place) = comparison.places.last() {
         if noted_at.elapsed() > NOTE_INTERVAL {
@@ -132,6 +136,10 @@ impl MirrorComparison<'_> {
                     .await?
             {
                 match step {
+                    ExcerptStep::Changes { table, .. } if self.followed.has(excerpt.log.event_end) => {
+                        self.give_up(vec![places[table]], "had changes of its own while the server was a replica")
+                            .await?
+                    }
                     ExcerptStep::Changes { table, changes, bytes } => {
                         self.add_gain(places[table], &changes).await?;
                         if is_patching && places[table] == place {

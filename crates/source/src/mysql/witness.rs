@@ -10,7 +10,7 @@
 //!
 //! In any new life, the server's rows are then [compared](super::compare) too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use silt_core::Result;
 use silt_core::catalog::SourceServer;
@@ -171,6 +171,21 @@ impl LogProbe<'_> {
         Ok(ServerHistory::Proved(self.witness_at(place, last_here)))
     }
 
+    /// The part of the log that ends with the position's last transaction.
+    pub async fn followed_part(&self, position: &GtidSet) -> Result<FollowedPart> {
+        let mut ends = Vec::new();
+        for gtid in position.lasts() {
+            ends.extend(self.find(position, gtid).await?.map(|(_, end)| end));
+        }
+        let mut origin = self.server.connect(&self.run.address()?).await?;
+        let mut files = Vec::from_iter(origin.query("SHOW BINARY LOGS").await?.iter().map(|[name]| fingerprint(name)));
+        origin.quit().await?;
+        let index = |end: &LogPlace| files.iter().position(|file| *file == end.file);
+        let end = ends.into_iter().max_by_key(|end| (index(end), end.offset)).unwrap_or_default();
+        files.truncate(index(&end).unwrap_or(0));
+        Ok(FollowedPart { whole_files: files.into_iter().collect(), end })
+    }
+
     pub async fn can_follow(&self, position: &GtidSet) -> Result<bool> {
         Ok(self.read(LogStart::After(position)).await?.next().await?.is_some())
     }
@@ -213,7 +228,20 @@ impl LogProbe<'_> {
     pub async fn read(&self, start: LogStart<'_>) -> Result<LogReader> {
         let mut origin = self.server.connect(&self.run.address()?).await?;
         binlog::request(self.run, &mut origin, start).await?;
-        Ok(LogReader { origin, trail: LogTrail::default(), has_ended: false })
+        Ok(LogReader { origin, trail: LogTrail::default(), has_ended: false, event_end: LogPlace::default() })
+    }
+}
+
+/// A transaction in it that the position lacks is a replica's own, and would be followed out of its order.
+pub(super) struct FollowedPart {
+    whole_files: BTreeSet<u64>,
+    end: LogPlace,
+}
+
+impl FollowedPart {
+    /// Whether it has the event that ends there.
+    pub fn has(&self, end: LogPlace) -> bool {
+        self.whole_files.contains(&end.file) || (end.file == self.end.file && end.offset < self.end.offset)
     }
 }
 
@@ -222,6 +250,8 @@ pub(super) struct LogReader {
     pub trail: LogTrail,
     /// Whether it has been sent all that the log has.
     pub has_ended: bool,
+    /// Where the last event ended.
+    pub event_end: LogPlace,
 }
 
 impl LogReader {
@@ -239,6 +269,7 @@ impl LogReader {
         let Some(packet) = packet else { return Ok(None) };
         let (event, header) = BinlogEvent::read(packet, self.origin.was_cut_short)?;
         self.trail.pass(&event, header)?;
+        self.event_end = LogPlace { offset: header.end_offset, ..self.trail.place };
         Ok(Some(event))
     }
 }
