@@ -423,6 +423,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [H-20: A new file that is damaged, and not absent, is not made again](bugs/h-20-a-damaged-new-file.md)
 - [H-21: A rehearsal that backs up first is what a restore gives](bugs/h-21-a-rehearsal-is-the-latest-snapshot.md)
 - [H-30: A lost file that `1cfe6aed` wrote cannot be made again](bugs/h-30-a-file-from-before-an-upgrade.md)
+- [H-40: `UNDROP` fails under both names after `ALTER SCHEMA … RENAME`](bugs/h-40-a-dropped-table-of-a-renamed-schema.md)
+- [H-41: `UNDROP` gives rows that no snapshot ever had](bugs/h-41-a-repeated-truncate-before-a-drop.md)
+- [H-42: A new `silt backup` of a cluster that still runs `1cfe6aed`](bugs/h-42-a-backup-of-an-older-build.md)
+- [H-43: `silt node --restore-from` cannot choose a snapshot](bugs/h-43-nodes-cannot-choose-a-snapshot.md)
+- [H-44: The packs of a saved pin are not read back](bugs/h-44-a-pins-pack-is-not-read-back.md)
+- [H-45: A moved store is not checked if its last mark is damaged](bugs/h-45-a-damaged-mark-hides-a-move.md)
 - [A-350: A lost file that a later fold has replaced is never made again](bugs/a-350-a-replaced-file-is-lost.md)
 - [A-351: Some 500 clones expire the last hour's snapshots](bugs/a-351-clones-expire-snapshots.md)
 - [A-352: Dropping a damaged table frees no checkpoint while an old transaction is open](bugs/a-352-a-pin-needs-a-dropped-table.md)

@@ -26,13 +26,9 @@ Five others then attacked the fixes, of which they had written none.
 
 The fixes of what those five found have not been attacked. These leads have no case:
 
-- A new `silt backup` of a cluster that still runs `1cfe6aed` writes an entry that the old release cannot read.
-- After a restore in place, five of seven old nodes that had been paused were still running 72 s later.
-- `UNDROP` fails under both names after `ALTER SCHEMA … RENAME`. After `TRUNCATE`, and then `TRUNCATE; INSERT; DROP` in one transaction, it gives the inserted rows.
 - `INSERT INTO archive SELECT … FROM t`, a swap of `t` by another session, and `DELETE FROM t` commits against the other table.
 - `numeric = ANY (real[])` rounds its subject if the array is computed, and `text = ANY (ARRAY[char, name, text])` misses a trailing space.
 - By reading, a MySQL source of `1cfe6aed` compares no rows if its server restarts during the upgrade itself.
-- By reading, `silt node --restore-from` lacks the `--snapshot` that H-21's refusal asks for, and the packs of saved pins are not read back.
 - No case has a rename from a Debezium that sends no id of its run.
 - Deleting three quarters of the rows did not free full delta disks.
 - A dump of PostgreSQL's fails at `setval` for a `SERIAL` whose default was dropped.

@@ -65,3 +65,8 @@ A node that restarts has only the checkpoint of its snapshot to go by, so it pas
 To judge whose store it is before looking for a successor, the first version read the head of the line only after it had read `cluster`. A witness does both for each
 confirmation. In the simulation's `a_rebuild_may_take_longer_than_the_log_can_be_kept`, where one node's reads take four seconds, the load was then slowed. It passes
 with the reads side by side again, and the judgments still in that order.
+
+## Old nodes that go on running
+
+All seven nodes were paused, the store was restored in place, and they were resumed. In two runs, each of the first two leaders found the seal and stopped. The other five nodes were still running 75 s later, with no leader.
+Four sessions that had connected before sent 200 reads and writes, and every one timed out. So those nodes do no harm, and they were left as they are: only a leader reads the line once it has started.

@@ -2,6 +2,7 @@
 
 import tarfile
 import threading
+import time
 from pathlib import Path
 
 import disks
@@ -50,17 +51,24 @@ def a_dropped_tables_damaged_file_is_made_again():
     lose_what_jobs_wrote(MANY_FILES, "*.parquet", mistake=["DROP TABLE t"], undo=["UNDROP TABLE t"], harm=flip_a_bit)
 
 
+def damage_the_next_pack(store):
+    """Gives a lock, which is taken once that has happened."""
+    first = threading.Lock()
+
+    def damage(request):
+        if request.command == "PUT" and request.path.endswith(".pack") and first.acquire(blocking=False):
+            store.s3.put_object(Bucket="silt", Key=request.path.removeprefix("/silt/"), Body=flipped(request.body))
+            return 200, {"etag": '"0"'}, b""
+
+    store.hook = damage
+    return first
+
+
 def damage_the_first_pack(mistake=(), undo=()):
     with disks.Store() as store, Cluster(*SMALL, "--store=s3://silt/own", "--set", RARE_CHECKPOINTS) as cluster:
-        db, first = cluster.connect(), threading.Lock()
-
-        def damage(request):
-            if request.command == "PUT" and request.path.endswith(".pack") and first.acquire(blocking=False):
-                store.s3.put_object(Bucket="silt", Key=request.path.removeprefix("/silt/"), Body=flipped(request.body))
-                return 200, {"etag": '"0"'}, b""
-
+        db = cluster.connect()
         run(db, TABLE, "ALTER SYSTEM SET folding = off", "CREATE SNAPSHOT first")
-        store.hook = damage
+        first = damage_the_next_pack(store)
         run(db, "INSERT INTO t VALUES (1), (2)", *mistake, "CREATE SNAPSHOT second")
         assert first.locked()
         restart_delta_nodes(cluster)
@@ -76,6 +84,23 @@ def a_checkpoint_whose_pack_is_damaged_is_taken_again():
 @case
 def a_dropped_table_whose_pack_is_damaged_is_saved_again():
     damage_the_first_pack(["DROP TABLE t"], ["UNDROP TABLE t"])
+
+
+@case
+def a_transactions_snapshot_whose_pack_is_damaged_is_saved_again():
+    """H-44. The table's rows are folded after the transaction has begun, so the checkpoint's only pack is for that."""
+    with disks.Store() as store, Cluster(*SMALL, "--store=s3://silt/own", "--set", f"{RARE_CHECKPOINTS},fold.horizon_lag=3s") as cluster:
+        db, reader = cluster.connect(), cluster.connect()
+        run(db, TABLE, "CREATE TABLE other (k INT)", "CREATE SNAPSHOT first", "INSERT INTO t VALUES (1), (2)")
+        run(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT * FROM other")
+        run(db, "DELETE FROM t WHERE k = 1", "CHECKPOINT")
+        first = damage_the_next_pack(store)
+        time.sleep(10)
+        db.execute("CREATE SNAPSHOT second")
+        assert first.locked()
+        restart_delta_nodes(cluster)
+        got = outcome(reader, KEYS)
+        assert got == [(1,), (2,)], f"the transaction reads {got}"
 
 
 @case

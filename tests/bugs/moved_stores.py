@@ -10,7 +10,7 @@ from harness import Cluster, case, happens, outcome
 SMALL = ("--query-memory", "1GiB", "--delta-memory", "1GiB")
 
 
-def check_warns_after_move(left_out):
+def check_warns_after_move(left_out, damaged_marks=0):
     """The cluster's folder is moved, and so its store. The copy lacks what `left_out` picks, from the files of two generations and `line/`."""
     with Cluster(*SMALL) as cluster:
         db, store, generations = cluster.connect(), Path(cluster.dir, "store"), []
@@ -23,6 +23,8 @@ def check_warns_after_move(left_out):
         lacking, moved = left_out(*generations, {store / "line"}), cluster.dir + "-moved"
         is_left = lambda path: path in lacking or path.name.startswith(("query-", "delta-"))
         shutil.copytree(cluster.dir, moved, ignore=lambda folder, names: [name for name in names if is_left(Path(folder, name))])
+        for mark in sorted(Path(moved).glob("store/line/*/*"), reverse=True)[:damaged_marks]:
+            mark.write_bytes(mark.read_bytes()[:-1])
         cluster.dir = moved
         with contextlib.suppress(RuntimeError, subprocess.TimeoutExpired):
             cluster.silt("up", timeout=40)
@@ -51,3 +53,9 @@ def a_copy_that_lacks_the_files_of_a_snapshot_is_not_taken_for_whole():
 @case
 def a_copy_that_lacks_files_control():
     check_warns_after_move(lambda old, new, line: new)
+
+
+@case
+def a_copy_whose_last_mark_is_damaged_is_not_taken_for_whole():
+    """H-45"""
+    check_warns_after_move(lambda old, new, line: old, damaged_marks=1)

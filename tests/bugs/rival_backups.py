@@ -138,6 +138,18 @@ def a_rehearsal_that_backs_up_first_is_not_what_a_restore_gives():
 
 
 @case
+def nodes_restore_the_snapshot_that_they_are_given():
+    """H-43"""
+    with original_and_restored() as (_, rehearsal, place):
+        assert back_up(rehearsal, place)[0] == 0
+        os.environ.update(SILT_RESTORE_FROM=place, SILT_RESTORE_SNAPSHOT="1")
+        new = Cluster(*SMALL)
+        assert disks.comes_up(new, 120), "the nodes do not restore it"
+        got = disks.answer(new, "SELECT v FROM t")
+        assert got == [("first",)], f"the backup restores as {got}"
+
+
+@case
 def a_cluster_that_was_restored_in_place_is_known_to_be_no_rehearsal():
     with Cluster(*SMALL) as old, tempfile.TemporaryDirectory() as place:
         run(old.connect(), "CREATE TABLE t (v TEXT PRIMARY KEY)", "INSERT INTO t VALUES ('first')")

@@ -1,10 +1,15 @@
 """Undoing a mistake after the table has been rewritten, or the cluster upgraded."""
 
+import contextlib
+import socket
 import tarfile
+import tempfile
+import threading
 from pathlib import Path
 
 import psycopg
 
+from backups_cases import finish, start
 from harness import Cluster, case, outcome
 from lesser import upgraded
 from operator_cases import run
@@ -29,6 +34,28 @@ def a_table_that_was_only_altered_has_no_truncation_to_undo():
 @case
 def a_truncation_between_two_rewrites_of_one_commit_is_undone():
     check_undo([f"{REKEY}; TRUNCATE t; {insert(5)}; {REKEY}", UNTRUNCATE], [1, 2])
+
+
+@case
+def a_dropped_table_follows_its_schema_to_a_new_name():
+    """H-40"""
+    drop = ["CREATE SCHEMA a", "ALTER TABLE t SET SCHEMA a", "TRUNCATE a.t", "DROP TABLE a.t; ALTER SCHEMA a RENAME TO b"]
+    undo = ["UNDROP TABLE c.t", "ALTER TABLE c.t SET SCHEMA public", UNTRUNCATE]
+    check_undo([*drop, "CREATE SNAPSHOT s", "ALTER SCHEMA b RENAME TO c", *undo], [1, 2])
+
+
+@case
+def a_renamed_schemas_dropped_table_displaces_no_other():
+    drops = ["CREATE SCHEMA a", "CREATE TABLE a.t AS SELECT 7 AS k", "CREATE SCHEMA b", "ALTER TABLE t SET SCHEMA b", "DROP SCHEMA b CASCADE"]
+    undo = ["UNDROP TABLE b.t", "CREATE SCHEMA a", "UNDROP TABLE a.t", "CREATE VIEW t AS SELECT k FROM b.t UNION ALL SELECT -k FROM a.t"]
+    check_undo([*drops, "DROP TABLE a.t", "ALTER SCHEMA a RENAME TO b", *undo], [-7, 1, 2])
+
+
+@case
+def an_empty_table_that_is_truncated_refilled_and_dropped_at_once_comes_back_empty():
+    """H-41"""
+    undo = ["UNDROP TABLE t", "CREATE TABLE returned AS SELECT k FROM t", UNTRUNCATE, "INSERT INTO t SELECT -k FROM returned"]
+    check_undo(["TRUNCATE t", f"TRUNCATE t; {insert(3)}; DROP TABLE t", *undo], [1, 2])
 
 
 @case
@@ -64,3 +91,27 @@ def an_upgraded_copy_spares_the_backups_of_the_release():
 def an_upgraded_original_goes_on_with_the_backups_of_the_release():
     got = back_up_after_the_upgrade("original")
     assert got == (0, [2]), f"the backup's exit code and the snapshots are {got}"
+
+
+@case
+def a_backup_refuses_a_snapshot_that_an_older_build_took():
+    """H-42. A proxy has the command find one of `1cfe6aed`'s in place of its own, as it would if the cluster still ran that release."""
+
+    def relay(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data.replace(b"WHERE name = $1", b"WHERE name <>$1"))
+
+    def serve(listener, address):
+        while True:
+            ends = listener.accept()[0], socket.create_connection(address)
+            for way in ends, ends[::-1]:
+                threading.Thread(target=relay, args=way, daemon=True).start()
+
+    with upgraded(Path(__file__).parents[1] / "formats/fixtures/data-version-16.tar.gz") as db, tempfile.TemporaryDirectory() as place:
+        for (name,) in outcome(db, "SELECT name FROM silt.snapshots WHERE name IS NOT NULL")[1:]:
+            db.execute(f'DROP SNAPSHOT "{name}"')
+        threading.Thread(target=serve, args=[socket.create_server(("127.0.0.1", 9000)), (db.info.host, db.info.port)], daemon=True).start()
+        code, said = finish(start("backup", "--url", "postgresql://silt@127.0.0.1:9000/silt?sslmode=disable", "--to", place))
+        left = list(Path(place).iterdir())
+        assert code == 1 and "older build" in said and not left, f"the backup left {left}, and says: {said}"

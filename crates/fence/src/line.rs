@@ -171,12 +171,17 @@ impl Line {
         line.check_against(ours).map(|()| (line, ours))
     }
 
-    /// Where the head was put, if that is known to be another address than this store's.
-    pub fn former_address(&self, store: &Store) -> Option<&str> {
-        self.head
-            .as_ref()
-            .map(|head| &*head.address)
-            .filter(|&address| !address.is_empty() && address != store.address())
+    /// Where the latest sound record was put. It is empty if that did not say, and nothing if no record is sound.
+    pub async fn last_address(&self, store: &Store) -> Result<Option<String>> {
+        if let Some(head) = &self.head {
+            return Ok(Some(head.address.clone()));
+        }
+        for &place in self.listing.records.iter().rev().skip(1) {
+            if let Some(record) = MarkInBucket::get(store, self.epoch, place).await? {
+                return Ok(Some(record.address));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the head is known to have been put at this store's address.

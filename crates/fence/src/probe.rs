@@ -27,6 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// An operator puts this object in the place of the line, to go on with a store that is not whole. It sorts after every mark, so
 /// a copy that was cut short before those lacks it too.
 pub(crate) const CONSENT: &str = "line/incomplete";
+const UNKNOWN_ORIGINAL: &str = "the cluster's store";
 
 /// Asks a log node to show that it can write to the store.
 #[derive(Serialize, Deserialize)]
@@ -96,9 +97,12 @@ impl Newcomer<'_> {
         let Self { store, catalog, line, .. } = *self;
         // The first mark may have yet to be put.
         if line.is_empty() && catalog.line.number > 1 {
-            return Ok(store.first_missing(&[CONSENT.into()]).await?.map(|_| "the cluster's store".into()));
+            return Ok(store.first_missing(&[CONSENT.into()]).await?.map(|_| UNKNOWN_ORIGINAL.into()));
         }
-        Ok(line.former_address(store).map(String::from))
+        Ok(match line.last_address(store).await? {
+            Some(address) => Some(address).filter(|it| !it.is_empty() && it != store.address()),
+            None => (!line.is_empty()).then(|| UNKNOWN_ORIGINAL.into()),
+        })
     }
 
     async fn poll(&self, request: &LookFor, has_moved: bool) -> FenceResult<Grounds> {

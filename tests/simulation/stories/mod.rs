@@ -149,7 +149,7 @@ impl Story {
                 let (fence, last) = (cluster.client.fence(), snapshot.catalog.checkpoint.as_ref());
                 let checkpoint = fence.confirm_checkpoint(checkpoint, last, &Default::default()).await?;
                 while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin() {
-                    saved = Some(save_pin(&cluster.client, at, &checkpoint, saved, &Default::default()).await?);
+                    saved = Some(save_pin(&cluster.client, at, &checkpoint, saved, &Default::default(), 0).await?);
                 }
                 fence.finish_checkpoint(checkpoint).await?;
             }

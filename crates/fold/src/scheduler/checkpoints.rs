@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::departed::DepartedSaver;
 use super::loads::SeenLoads;
-use super::lost_objects::LostObjects;
+use super::lost_objects::{LostObjects, verify_packs};
 use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
 
@@ -143,8 +143,10 @@ async fn checkpoint_if_due(
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {
-        let saving = save_pin(context, at, &checkpoint, last_saved.clone(), &carried);
-        match timeout(allowed, saving).await.map_err(&mut too_slow)? {
+        let saving = save_pin(context, at, &checkpoint, last_saved.clone(), &carried, lost.failures);
+        let saved = timeout(allowed, saving).await.map_err(&mut too_slow).flatten();
+        lost.failures += u32::from(saved.is_err());
+        match saved {
             // It needs a damaged table that the checkpoint does not. Its transactions can be run again.
             Err(error) if error.kind == ErrorKind::Corrupt => {
                 tracing::warn!(%error, "the snapshot at {at} cannot be saved, so the transactions that read it will fail");
@@ -220,11 +222,14 @@ pub async fn save_pin(
     open: &Confirmed<Checkpoint>,
     last_saved: Option<Checkpoint>,
     carried: &CarriedTablets,
+    failures: u32,
 ) -> Result<Checkpoint> {
     let Context { log, delta, store, .. } = context;
     let latest = log.latest().catalog;
     let others = last_saved.or(latest.checkpoint.clone()).into_iter().chain([Checkpoint::clone(open)]).collect();
     let saved = write_pin(delta, store, &latest, (at, log.catalog_at(at).await?), open.lsn, others, carried).await?;
+    let manifest = Manifest::read(store, &saved).await.map_err(Error::retry)?;
+    verify_packs(context, &manifest, open.lsn, failures).await?;
     context.fence().save_pin(saved.clone(), open).await?;
     metrics::counter!("silt_pins_saved_total").increment(1);
     Ok(saved)

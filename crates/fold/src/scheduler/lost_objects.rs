@@ -26,7 +26,7 @@ pub(super) struct LostObjects {
     pub loads: SeenLoads,
     /// The tables that cannot be rebuilt. That takes the output of every job since the last checkpoint, even what has been replaced.
     pub unbuildable: BTreeSet<TableId>,
-    failures: u32,
+    pub failures: u32,
 }
 
 impl LostObjects {
@@ -42,11 +42,10 @@ impl LostObjects {
         damaged.first().map_or(Ok(()), |name| Err(Error::corrupt(keeps_the_log(name))))
     }
 
-    /// Fails if the store has damaged a pack that was written for this manifest. The next attempt writes other packs.
     pub async fn verify_packs(&mut self, context: &Context, manifest: &Manifest) -> Result<()> {
-        let mut packs = soundness::of_packs(manifest);
-        packs.retain(|name, _| name.publisher() == Some(Publisher::Checkpoint { lsn: manifest.state.lsn }));
-        self.damaged(context, packs).await?.first().map_or(Ok(()), |name| Err(Error::retry(keeps_the_log(name))))
+        let outcome = verify_packs(context, manifest, manifest.state.lsn, self.failures).await;
+        self.failures += u32::from(outcome.is_err());
+        outcome
     }
 
     /// Has what these tablets have lost made again. `catalog` names the last checkpoint. It fails as corrupt only if all is done
@@ -156,6 +155,14 @@ impl LostObjects {
             () = until_pointless => Err(Error::retry(format!("{} or the table has gone", runner.name))),
         }
     }
+}
+
+/// Fails if the store has damaged a pack of this manifest that was written for the `open` checkpoint. The next attempt writes others.
+pub(super) async fn verify_packs(context: &Context, manifest: &Manifest, open: Lsn, failures: u32) -> Result<()> {
+    let mut packs = soundness::of_packs(manifest);
+    packs.retain(|name, _| name.publisher() == Some(Publisher::Checkpoint { lsn: open }));
+    let damaged = verification::damaged(context, packs, failures).await?;
+    damaged.first().map_or(Ok(()), |name| Err(Error::retry(keeps_the_log(name))))
 }
 
 fn objects_of(tablet: &Tablet) -> impl Iterator<Item = &ObjectName> {

@@ -8,6 +8,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use silt_core::version::DATA_VERSION;
 use silt_core::{Error, ErrorKind, ObjectName, Result, UnixMillis};
 use silt_delta::checkpoint::Manifest;
 use silt_fold::soundness::{Expected, expected_by};
@@ -39,6 +40,13 @@ impl Backup {
         let number = numbers.last().map_or(1, |last| last + 1);
         let (latest_number, latest) = self.last_sound_entry(&numbers).await?.unzip();
         let manifest = Manifest::read_as_history(source.store, &transfer.cores, checkpoint).await?;
+        if manifest.version < DATA_VERSION {
+            return Err(refusal(format!(
+                "the cluster runs an older build, of data version {}, which could not restore this build's backup. Use that \
+                 build's `silt backup` until the cluster is upgraded",
+                manifest.version
+            )));
+        }
         let mut entry = BackupEntry {
             checkpoint: checkpoint.clone(),
             at: manifest.state.at.unwrap_or(UnixMillis::ZERO),

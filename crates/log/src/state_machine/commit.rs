@@ -16,7 +16,7 @@ use silt_core::{ClusterTaskId, ColumnDefault, Error, Lsn, Result, SchemaVersion,
 
 use super::StateMachine;
 use super::checks::require;
-use super::departures::RewrittenTables;
+use super::departures::UncountedTruncations;
 use super::recent::Search;
 use crate::bounds::CommitCost;
 use crate::proposal::{BatchHeader, Commit, Decision, StagingPiece};
@@ -174,7 +174,7 @@ impl StateMachine {
         }
 
         let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new(), cost: CommitCost::default() };
-        let mut rewrites = RewrittenTables::default();
+        let mut uncounted = UncountedTruncations::default();
         let mut aliases: Vec<(TableId, TableId)> = Vec::new();
         let mut actor = RoleId::ADMIN;
         let task =
@@ -219,8 +219,10 @@ impl StateMachine {
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
                             aliases.push((*alias, *table));
                         }
-                        if commit.keeps_departures {
-                            rewrites.note(&plan.catalog, ddl, &edit);
+                        if commit.keeps_departures
+                            && let Edit::TruncateTable { table } = edit
+                        {
+                            uncounted.note(&plan.catalog, table, self.is_uncounted(ddl, table));
                         }
                         let corrections = commit.keeps_departures.then(|| self.departure_edits(&plan.catalog, &edit));
                         for edit in [edit].into_iter().chain(corrections.into_iter().flatten()) {
@@ -276,7 +278,7 @@ impl StateMachine {
                 }
             }
         }
-        for edit in rewrites.corrections(&plan.catalog) {
+        for edit in uncounted.corrections(&plan.catalog) {
             Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
             plan.decisions.push(Decision::Edit(edit));
         }

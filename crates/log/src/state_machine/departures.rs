@@ -10,12 +10,13 @@
 //! | `TRUNCATE` with no write since the last | the rows from before that last one |
 //! | `TRUNCATE`, `DROP` and `UNDROP` in turn | the truncated rows, for the table that has come back |
 //! | an `ALTER TABLE` that empties the table to write its rows again | whatever was kept before |
+//! | `ALTER SCHEMA … RENAME` | its dropped tables, under the new name, unless that would displace another |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silt_core::TableId;
 use silt_core::catalog::{Catalog, DepartedTable, Departure, Edit, HistoryEdit};
+use silt_core::{RelationName, TableId};
 
 use super::{Decision, StateMachine};
 use crate::Ddl;
@@ -27,6 +28,7 @@ impl StateMachine {
         let changes = match *edit {
             Edit::TruncateTable { table } => self.after_truncation(draft, table),
             Edit::DropTable { table } => self.after_drop(draft, table),
+            Edit::DropNamespace { ref name } => after_schema_rename(draft, name),
             Edit::CommitLoad { load, table } => {
                 let manifest = draft.loads[&load].copy.as_ref().map(|copy| &copy.manifest);
                 let dropped = draft.history.departed.get(&Departure::Dropped(draft.tables[&table].name.clone()));
@@ -78,10 +80,15 @@ impl StateMachine {
         self.emptied.get(&table).is_some_and(|&at| at < self.lsn)
     }
 
+    /// Whether this statement's truncation of the table is to leave the last one in place.
+    pub(super) fn is_uncounted(&self, ddl: &Ddl, table: TableId) -> bool {
+        let is_repeat = self.is_still_empty(table) && truncation(&self.catalog, table).is_some();
+        is_repeat || matches!(ddl, Ddl::AlterTable { .. })
+    }
+
     fn after_truncation(&self, draft: &Catalog, table: TableId) -> Changes {
         let kept = match truncation(draft, table) {
-            Some(last) if self.is_still_empty(table) => Some(last.clone()),
-            Some(last) if last.at == self.lsn || self.emptied.contains_key(&table) => None,
+            Some(last) if last.at == self.lsn || self.emptied.get(&table) == Some(&self.lsn) => None,
             _ => self.unfiled(draft, table),
         };
         Vec::from_iter(kept.map(|it| (Departure::Truncated(table), Some(it))))
@@ -112,16 +119,34 @@ impl StateMachine {
     }
 }
 
-/// The tables that a commit has emptied only to rewrite them, each with the truncation that it had before. The rewrite's own stays
-/// filed until the commit's end, since a `DROP` or `TRUNCATE` that follows needs those rows.
-#[derive(Default)]
-pub(super) struct RewrittenTables(BTreeMap<TableId, Option<Arc<DepartedTable>>>);
+/// A rename ends by dropping the old name, while the new one has the same id.
+fn after_schema_rename(draft: &Catalog, old: &str) -> Changes {
+    let schemas = &draft.namespaces.by_name;
+    let Some((new, _)) = schemas.iter().find(|(name, it)| *name != old && it.id == schemas[old].id) else {
+        return Vec::new();
+    };
+    let mut changes = Vec::new();
+    for (key, departed) in &draft.history.departed {
+        if let Departure::Dropped(name) = key
+            && name.schema() == old
+            && let new_key = Departure::Dropped(RelationName::new(new, name.name()))
+            && !draft.history.departed.contains_key(&new_key)
+        {
+            changes.extend([(key.clone(), None), (new_key, Some(departed.clone()))]);
+        }
+    }
+    changes
+}
 
-impl RewrittenTables {
-    /// `draft` is the catalog just before the edit.
-    pub fn note(&mut self, draft: &Catalog, ddl: &Ddl, edit: &Edit) {
-        let &Edit::TruncateTable { table } = edit else { return };
-        if matches!(ddl, Ddl::AlterTable { .. }) {
+/// The tables whose truncation by a commit [does not count](StateMachine::is_uncounted), each with the one that it had before. The
+/// commit's own stays filed until its end, since a `DROP` or `TRUNCATE` that follows needs those rows.
+#[derive(Default)]
+pub(super) struct UncountedTruncations(BTreeMap<TableId, Option<Arc<DepartedTable>>>);
+
+impl UncountedTruncations {
+    /// `draft` is the catalog just before the table is truncated.
+    pub fn note(&mut self, draft: &Catalog, table: TableId, is_uncounted: bool) {
+        if is_uncounted {
             self.0.entry(table).or_insert_with(|| truncation(draft, table).cloned());
         } else {
             self.0.remove(&table);

@@ -76,7 +76,7 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
     let vitals = Vitals::new(member.name.clone(), Some(store.clone()));
     let http = http::serve(sockets.http, vitals.clone(), settings.clone())?;
     if let Some(place) = options.restore_from.as_ref().filter(|_| options.role == Role::Log) {
-        match stop.run_until_cancelled(restore_unless_done(place, &store)).await {
+        match stop.run_until_cancelled(restore_unless_done(place, options.snapshot, &store)).await {
             Some(restored) => restored.with_context(|| format!("cannot restore from {place}"))?,
             None => return Ok(()),
         }
@@ -120,11 +120,11 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
 }
 
 /// The flag may stay among a node's options for good, and all the log nodes may have it.
-async fn restore_unless_done(place: &str, store: &Store) -> Result<()> {
+async fn restore_unless_done(place: &str, snapshot: Option<u64>, store: &Store) -> Result<()> {
     if Backup::has_filled(store).await? {
         return Ok(());
     }
-    match fill_store(open_existing(place, &Default::default())?, None, store).await {
+    match fill_store(open_existing(place, &Default::default())?, snapshot, store).await {
         Err(_) if Backup::has_filled(store).await? => Ok(()),
         outcome => outcome,
     }

@@ -41,9 +41,12 @@ pub struct NodeOptions {
     /// s3://bucket/prefix, with the usual AWS_* variables, or a folder that all nodes share
     #[arg(long, env = "SILT_STORE")]
     pub store: String,
-    /// A backup. If --store is empty, log nodes first fill it from the latest snapshot there; other nodes wait for them
+    /// A backup. If --store is empty, log nodes first fill it from there; other nodes wait for them
     #[arg(long, env = "SILT_RESTORE_FROM", value_name = "PLACE")]
     pub restore_from: Option<String>,
+    /// Which snapshot of --restore-from [default: the latest]
+    #[arg(long, env = "SILT_RESTORE_SNAPSHOT", value_name = "N", requires = "restore_from")]
+    pub snapshot: Option<u64>,
     /// Unique in the cluster, and the same after a restart [default: its role and advertised address]
     #[arg(long, env = "SILT_NAME")]
     name: Option<String>,
