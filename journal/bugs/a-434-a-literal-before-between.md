@@ -4,7 +4,7 @@
 
 **Cause.** By reading, the fix of A-290 leaves a range whole for every literal, since it may be a parameter. A parameter should take the type of the low end, and a literal that of each.
 
-**Fix.** A literal is copied for each end. It is told from a parameter's value by its place in the query's text, which `E'…'` and dollar quotes lose, so those keep one type. A parameter with a time of day takes the type that the query is described with.
+**Fix.** A literal is copied for each end. It is told from a parameter's value by its place in the query's text. A parameter with a time of day takes the type that the query is described with.
 
 **Test.** Its case in `tests/bugs/answers_and_files.py`.
 

@@ -11,4 +11,4 @@ Taking every list apart in the syntax tree, as `BETWEEN` is, was rejected: it wo
 
 **Test.** Its cases in `tests/bugs/drivers_cases.py`. `mixed_operands.py` compares random lists and comparisons with PostgreSQL, as literals, as parameters, and as parameters that are described first.
 
-**Cost.** A scan does not prune by an `ARRAY[…]` of computed or unlike elements. A subject that is volatile, or has over 256 parts, is not copied, so its list still has one type. That is open as J-2b, with a case in `tests/bugs/lists_and_dumps.py`.
+**Cost.** A scan does not prune by an `ARRAY[…]` of computed or unlike elements. It left [J-2b](j-2b-a-volatile-subject.md).

@@ -48,6 +48,24 @@ def a_quoted_subject_is_read_for_each_column_of_its_list():
 
 
 @sql_case
+def a_quoted_subject_is_read_once_for_the_constants_of_its_list():
+    """A-472."""
+    agree_on(
+        "'2024-05-01 11:00' NOT IN (d, ts, NULL)",
+        "'2024-05-02 11:00' IN (d, DATE '2024-05-02')",
+        "'2024-05-02 11:00' IN (d, DATE '2024-05-02', TIMESTAMP '2020-01-01')",
+        "'b ' IN (c, c || 'x')",
+        "'b ' NOT IN ('b', c || '')",
+        "'1' IN (id, c)",
+        "E'2024-05-01 11:00' IN (d, ts)",
+        "E'2024-05-01 11:00' BETWEEN ts AND d",
+        "$$2024-05-01 11:00$$ NOT BETWEEN ts AND d",
+        "CASE 'x' WHEN c THEN 1 WHEN 'x ' THEN 2 ELSE 0 END",
+        "CASE 'b' WHEN c THEN c ELSE 'no' END",
+    )
+
+
+@sql_case
 def a_quoted_subject_is_read_for_each_column_of_its_list_control():
     agree_on("'2024-05-01 11:00' = d", "'2024-05-01 10:00Z' = ts", "'0.1' = r OR '0.1' = f", "CASE 'b '::text WHEN c THEN 1 ELSE 0 END")
 
@@ -124,7 +142,24 @@ def a_serial_of_a_table_with_a_long_name_is_restored_control():
 @sql_case
 def a_volatile_subject_is_compared_with_each_item_by_itself():
     """J-2b."""
-    agree_on("(9007199254740992 + id + (random() * 0)::bigint) IN (9007199254740992, f)")
+    drawn = "(9007199254740992 + id + (random() * 0)::bigint)"
+    large = f"(9007199254740992 + greatest({', '.join(f'id - {n}' for n in range(700))}))"
+    tests = "IN (9007199254740992, f)", "NOT IN (9007199254740992, 5, f)", "BETWEEN f AND 9007199254740992"
+    agree_on(
+        *(f"{subject} {test}" for subject in (drawn, large) for test in tests),
+        f"CASE {large} WHEN 9007199254740992 THEN 1 WHEN f THEN 2 END",
+        "'x ' || left(random()::text, 0) IN (c, 'x')",
+        "'b ' || left(random()::text, 0) BETWEEN c AND 'b'",
+    )
+
+
+@sql_case
+def a_volatile_subject_is_drawn_once_for_all_constants():
+    """J-2b."""
+    silt, postgres = both(TABLE)
+    agree(silt, postgres, "SELECT count(*) FROM t, generate_series(1, 200) n WHERE floor(random() * 2)::bigint + 5 + 0 * n IN (5, 6, f)")
+    drawn = "9007199254740992 + id + (random() * 0)::bigint"
+    agree(silt, postgres, f"SELECT CASE {drawn} WHEN 9007199254740992 THEN 1 WHEN f THEN 2 END FROM t", may_refuse=True)
 
 
 @sql_case

@@ -1,15 +1,36 @@
 //! The items of `IN` and of `ANY (ARRAY[…])` that PostgreSQL gives a common type before it compares anything.
 
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, Value};
 use itertools::Itertools;
-use silt_core::ColumnType;
+use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::declared::column_type;
+use silt_sql::walk::walk_expressions;
 
-use crate::planner::tree::syntax::{cast, last_name, literal, string_in, take};
+use crate::planner::tree::syntax::{binary, cast, last_name, literal, string_in, take};
 
-pub(super) fn respell(expr: &mut Expr) {
+/// For all the copies of a quoted subject.
+const MAX_COPIED_TEXT_BYTES: usize = 64 << 20;
+
+pub(super) fn respell(expr: &mut Expr) -> Result<()> {
     use BinaryOperator::*;
     match expr {
+        Expr::InList { expr: subject, list, negated }
+            if let Some(text) = literal(subject).and_then(|value| value.clone().into_string())
+                && list.len() > 1
+                && list.iter().any(reads_a_column) =>
+        {
+            let (lone, constants): (Vec<_>, Vec<_>) = list.drain(..).partition(reads_a_column);
+            if text.len() * lone.len() > MAX_COPIED_TEXT_BYTES {
+                return Err(Error::unsupported("this text is too long to be compared with so many columns: cast it"));
+            }
+            // It is read anew for each item that reads a column, and once for all the others.
+            let lists = [constants].into_iter().filter(|it| !it.is_empty()).chain(lone.into_iter().map(|it| vec![it]));
+            let tests = lists.map(|list| Expr::InList { expr: subject.clone(), list, negated: *negated });
+            let whole = tests.tree_reduce(|a, b| binary(a, if *negated { And } else { Or }, b));
+            *expr = Expr::Nested(whole.expect("the list has items").into());
+        }
         Expr::InList { expr: subject, list, .. } => loosen_strings(subject, list),
         // In parentheses it is built as an array, and not taken for a list.
         Expr::AnyOp { compare_op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right, .. }
@@ -20,6 +41,15 @@ pub(super) fn respell(expr: &mut Expr) {
         }
         _ => {}
     }
+    Ok(())
+}
+
+fn reads_a_column(item: &Expr) -> bool {
+    let found = walk_expressions(item, |part| match part {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
 }
 
 fn uncast(item: &Expr) -> &Expr {

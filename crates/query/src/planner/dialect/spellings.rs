@@ -125,7 +125,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(row_in::respell_value(expr))?;
-        super::lists::respell(expr);
+        flow(super::lists::respell(expr))?;
         collectors::fold_separator(expr);
         if let Expr::Cast { data_type, .. } = expr {
             flow(normalise_type(data_type))?;
@@ -462,8 +462,13 @@ fn may_be_rounded(item: &Expr) -> bool {
 
 fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
     Ok(match value {
-        Value::EscapedStringLiteral(text) | Value::UnicodeStringLiteral(text) => Some(string(std::mem::take(text))),
-        Value::DollarQuotedString(dollars) => Some(string(std::mem::take(&mut dollars.value))),
+        // It keeps its place in the text, which tells it from a parameter.
+        Value::EscapedStringLiteral(text)
+        | Value::UnicodeStringLiteral(text)
+        | Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+            *value = Value::SingleQuotedString(std::mem::take(text));
+            None
+        }
         Value::Number(digits, _) if digits.parse::<i64>().is_err() => Some(numeric(&digits.replace('_', ""))?),
         _ => None,
     })

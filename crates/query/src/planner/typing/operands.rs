@@ -474,6 +474,10 @@ fn loses_values(own: &DataType, other: &DataType) -> bool {
     is_exact(own) && other.is_floating() || matches!((own, other), (Date32 | Timestamp(_, None), Timestamp(_, Some(_))))
 }
 
+fn align_items(within: &mut InList, schema: &DFSchema) -> Result<()> {
+    align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared)
+}
+
 fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
     if let Expr::InList(within) = expr {
         type_constants(within, schema)?;
@@ -493,18 +497,20 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
         let types = pairs::items_of(expr).into_iter().flat_map(|item| item.get_type(schema));
         if !types.filter(|ty| !ty.is_null()).map(|ty| loses_values(&own, &ty)).all_equal() {
             pairs::take_apart(expr, &|_, mut test| {
-                if let Expr::BinaryExpr(BinaryExpr { left, right, .. }) = &mut test {
-                    listed::is_native("=", &[left, right], schema)?;
-                    align(vec![left, right], schema, Use::Compared)?;
+                match &mut test {
+                    Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                        listed::is_native(&op.to_string(), &[left, right], schema)?;
+                        align(vec![left, right], schema, Use::Compared)?;
+                    }
+                    Expr::InList(constants) => align_items(constants, schema)?,
+                    _ => {}
                 }
                 Ok(test)
             })?;
         }
     }
     match expr {
-        Expr::InList(within) => {
-            align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared)
-        }
+        Expr::InList(within) => align_items(within, schema),
         Expr::Between(range) => {
             type_quoted_by(range.expr.get_type(schema).ok().as_slice(), [&mut *range.low, &mut *range.high])?;
             align(vec![&mut range.expr, &mut range.low, &mut range.high], schema, Use::Compared)

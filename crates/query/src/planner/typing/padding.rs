@@ -178,18 +178,26 @@ pub(super) fn apply(
 /// its children, before and after.
 pub(super) fn split_mixed_list(expr: &mut Expr, types: &mut Vec<Option<Nominal>>, schema: &DFSchema) -> Result<()> {
     let is_typed = |subject| !StringOperand::of(subject, types[0], schema).is_untyped;
-    if !types.iter().any(|&ty| is_char(ty))
-        || !(types[0].is_none() || is_varchar(types[0]))
-        || !pairs::subject_of(expr).is_some_and(is_typed)
+    if !types.iter().any(|&ty| is_char(ty)) || !(types[0].is_none() || is_varchar(types[0])) {
+        return Ok(());
+    }
+    // The subject of a `CASE` takes no type from its items.
+    if let Expr::Case(case) = expr
+        && types[1..].iter().step_by(2).take(case.when_then_expr.len()).any(|&ty| is_char(ty))
+        && let Some(subject @ Expr::Literal(ScalarValue::Utf8(_), _)) = case.expr.as_deref_mut()
     {
+        *subject = cast(std::mem::take(subject), DataType::Utf8View);
+    }
+    if !pairs::subject_of(expr).is_some_and(is_typed) {
         return Ok(());
     }
     let is_case = matches!(expr, Expr::Case(_));
     let places = Vec::from_iter((1..).step_by(if is_case { 2 } else { 1 }).take(pairs::items_of(expr).len()));
     let is_string = |&at: &usize| types[at].is_none() || is_char(types[at]) || is_varchar(types[at]);
     if places.iter().all(is_string) && places.iter().any(|&at| is_char(types[at]) != is_char(types[1])) {
-        pairs::take_apart(expr, &|item, mut test| {
-            apply(&mut test, &[types[0], types[places[item]]], false, schema).map(|_| test)
+        pairs::take_apart(expr, &|items, mut test| {
+            let types = Vec::from_iter([types[0]].into_iter().chain(items.iter().map(|&item| types[places[item]])));
+            apply(&mut test, &types, false, schema).map(|_| test)
         })?;
         places.iter().for_each(|&at| types[at] = None);
         types.remove(0);
