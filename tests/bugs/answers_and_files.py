@@ -92,6 +92,31 @@ def a_swapped_name_is_not_truncated_control():
     truncate_after_a_swap("DELETE FROM t")
 
 
+def archive_across(change, *statements):
+    with Cluster() as cluster:
+        db, other = cluster.connect(0), cluster.connect(1)
+        for statement in statements:
+            other.execute(f"DROP TABLE IF EXISTS t, u, archive; {TWINS}; CREATE TABLE archive (LIKE t)")
+            other.execute("INSERT INTO t VALUES (1, 'a'); INSERT INTO u VALUES (9, 'kept')")
+            db.execute("BEGIN; INSERT INTO archive SELECT * FROM t")
+            other.execute(change)
+            endings = [outcome(db, it) for it in (statement, "COMMIT")]
+            yield statement, "40001" in endings
+
+
+@case
+def a_table_is_not_emptied_for_having_the_name_of_one_that_was_copied():
+    """J-6"""
+    for statement, failed in list(archive_across(SWAP, "DELETE FROM t", "TRUNCATE t", "DROP TABLE t", "SELECT * FROM t; UPDATE t SET v = 'x'")):
+        assert failed, f"{statement} changed a table that was never copied"
+
+
+@case
+def a_table_is_not_emptied_for_having_the_name_of_one_that_was_copied_control():
+    ended = [*archive_across(SWAP, "INSERT INTO archive SELECT * FROM t"), *archive_across("ALTER TABLE t ADD w INT", "DELETE FROM t")]
+    assert not any(failed for _, failed in ended), f"one failed needlessly: {ended}"
+
+
 @case
 def a_rename_that_is_rolled_back_hides_no_swap():
     """A-292"""

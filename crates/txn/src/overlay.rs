@@ -33,6 +33,7 @@ use crate::resources::Resources;
 use crate::table_write::{KeySelection, TableWrite};
 use crate::values::syntax;
 use crate::write_set::{WriteSet, WriteStep};
+use crate::written_names::NameUse;
 use crate::{buffer, convert};
 
 const BATCH_ROWS: usize = 8192;
@@ -102,7 +103,7 @@ impl<'a> Overlay<'a> {
         keys: &KeySelection,
         memory: &Reservation,
     ) -> Result<Option<Substitute>> {
-        self.writes.check_usable(table)?;
+        self.writes.check_usable(table, NameUse::Read)?;
         let own = self.own(self.writes.len(), table.id).touching(keys);
         // A table that has only been renamed is still found in the snapshot, by its id.
         let stored = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored);

@@ -20,7 +20,7 @@ use crate::convert;
 use crate::displaced::Displaced;
 use crate::resources::Resources;
 use crate::table_write::{ColumnCoverage, ConflictRepair, KeySelection, TableWrite};
-use crate::written_names::WrittenNames;
+use crate::written_names::{NameUse, WrittenNames};
 
 /// How far back a new premise is looked for.
 const RECENT_PREMISES: usize = 32;
@@ -137,7 +137,7 @@ impl WriteSet {
     pub fn push_load(&mut self, table: &Arc<Table>, load: OpenLoad, files: Confirmed<LoadFiles>) {
         assert_eq!(files.load, load.load.id, "those are another load's files");
         assert!(self.may_bulk_load(load.load.table), "a bulk load is the first thing that happens to its table");
-        self.names.note(table);
+        self.names.note(table, NameUse::Write);
         self.loads.push(load);
     }
 
@@ -148,8 +148,8 @@ impl WriteSet {
 
     /// Fails if a statement that uses this table would miss the transaction's earlier writes. The rows of a bulk load or a copy are in no
     /// snapshot until it commits.
-    pub fn check_usable(&self, table: &Table) -> Result<()> {
-        self.names.check(table)?;
+    pub(crate) fn check_usable(&self, table: &Table, usage: NameUse) -> Result<()> {
+        self.names.check(table, usage)?;
         if self.adoptions.iter().any(|adoption| adoption.table == table.id) {
             let message =
                 format!("{} cannot be used in the transaction that clones or restores it; commit first", table.name);
@@ -267,7 +267,7 @@ impl WriteSet {
 
     /// Order matters only within a table, so a write is appended to that table's last write if the two are alike.
     pub fn push(&mut self, write: TableWrite) {
-        self.names.note(&write.table);
+        self.names.note(&write.table, NameUse::Write);
         let since_ddl = self.steps[self.saved_steps..].iter_mut().rev().map_while(|step| match step {
             WriteStep::Write(write) => Some(write),
             WriteStep::Ddl(..) => None,

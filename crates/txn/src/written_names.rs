@@ -1,4 +1,4 @@
-//! What the names meant under which a transaction has written.
+//! What the names meant under which a transaction has written, or has read what it writes.
 //!
 //! ```text
 //! A: BEGIN; COPY t …
@@ -7,6 +7,7 @@
 //! ```
 //!
 //! PostgreSQL makes B wait. Here A's first write counts as having come before B, so A fails if it uses the name again afterwards.
+//! If A has only read the table, it fails if it then changes the other one: it may be deleting the rows that it thinks it has copied.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,12 @@ use std::sync::Arc;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, ColumnId, Error, RelationName, Result};
 use silt_log::Ddl;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum NameUse {
+    Read,
+    Write,
+}
 
 #[derive(Default)]
 pub(crate) struct WrittenNames {
@@ -23,13 +30,18 @@ pub(crate) struct WrittenNames {
 }
 
 impl WrittenNames {
-    pub fn note(&mut self, table: &Arc<Table>) {
+    pub fn note(&mut self, table: &Arc<Table>, usage: NameUse) {
         let is_shared = !Ddl::is_alias(table.id) && !table.name.is_temporary();
         let then = self.tables.get(&table.name);
-        if is_shared && then.is_none_or(|then| then.table.schema.version != table.schema.version) {
+        // Once the name has come to mean something else, its first meaning stays, so that a later write still fails.
+        let is_news = |then: &NameMeanings| {
+            then.hold_in(table) && (then.table.schema.version != table.schema.version || then.usage < usage)
+        };
+        if is_shared && then.is_none_or(is_news) {
+            let usage = then.map_or(usage, |then| then.usage.max(usage));
             let mut columns = then.map(|then| then.columns.clone()).unwrap_or_default();
             columns.extend(table.schema.columns.iter().map(|column| (column.name.clone(), column.id)));
-            let meanings = NameMeanings { table: table.clone(), columns };
+            let meanings = NameMeanings { table: table.clone(), columns, usage };
             self.undo.push((table.name.clone(), self.tables.insert(table.name.clone(), meanings)));
         }
     }
@@ -51,13 +63,15 @@ impl WrittenNames {
         }
     }
 
-    /// Fails if this table's name, or that of a column, meant another one in an earlier write.
-    pub fn check(&self, table: &Table) -> Result<()> {
+    /// Fails if this table's name, or that of a column, meant another one earlier, unless both uses only read.
+    pub fn check(&self, table: &Table, usage: NameUse) -> Result<()> {
         match self.tables.get(&table.name) {
-            Some(then) if !then.hold_in(table) => Err(Error::retry(format!(
-                "{} or one of its columns was replaced after this transaction wrote it; nothing was written",
-                table.name
-            ))),
+            Some(then) if then.usage.max(usage) == NameUse::Write && !then.hold_in(table) => {
+                Err(Error::retry(format!(
+                    "{} or one of its columns was replaced after this transaction used it; nothing was written",
+                    table.name
+                )))
+            }
             _ => Ok(()),
         }
     }
@@ -71,7 +85,7 @@ impl WrittenNames {
                 || before.annotations.get(&old.name) != after.annotations.get(&old.name)
         };
         for (old, new) in Vec::from_iter(tables.filter(is_changed)) {
-            self.check(old)?;
+            self.check(old, NameUse::Write)?;
             if new.is_none_or(|new| !self.tables[&old.name].hold_in(new)) {
                 self.undo.push((old.name.clone(), self.tables.remove(&old.name)));
             }
@@ -80,12 +94,13 @@ impl WrittenNames {
     }
 }
 
-/// What a table's name meant, and what each name of a column has meant at any write of it.
+/// What a table's name meant, and what each name of a column has meant at any use of it.
 #[derive(Clone)]
 struct NameMeanings {
-    /// As it was at the last write.
+    /// As it was at the last use.
     table: Arc<Table>,
     columns: BTreeMap<String, ColumnId>,
+    usage: NameUse,
 }
 
 impl NameMeanings {

@@ -7,11 +7,12 @@ use silt_core::{Error, Result};
 use silt_log::Op;
 
 use super::Workspace;
+use crate::written_names::NameUse;
 
 impl Workspace {
     /// Checks that the role may write to a table in this way. Every write passes through here.
     pub async fn authorize(&mut self, table: &Table, needed: Privileges) -> Result<()> {
-        self.writes.check_usable(table)?;
+        self.writes.check_usable(table, if needed == Privileges::SELECT { NameUse::Read } else { NameUse::Write })?;
         self.check_repeatable(table, false)?;
         if let Some(view) = &self.view {
             if needed != Privileges::SELECT {

@@ -14,6 +14,7 @@ use super::Workspace;
 use crate::overlay;
 use crate::table_write::KeySelection;
 use crate::values::literal::Bindings;
+use crate::written_names::NameUse;
 
 impl Workspace {
     /// The tables that the present statement names, itself or through views.
@@ -50,8 +51,9 @@ impl Workspace {
         Ok(scope)
     }
 
-    pub fn note_read(&mut self, table: &Table, snapshot: &ReadSnapshot) -> Result<()> {
+    pub fn note_read(&mut self, table: &Arc<Table>, snapshot: &ReadSnapshot) -> Result<()> {
         self.check_repeatable(table, true)?;
+        self.writes.names.note(table, NameUse::Read);
         if let Some(committed) = snapshot.catalog().tables.get(&table.id)
             && !self.tables_read.contains_key(&table.id)
             && self.overlay().keeps_stored(table.id)
