@@ -440,11 +440,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-454: A lost delta node's tablets overfill the others' disks](bugs/a-454-survivors-disks-are-overfilled.md)
 - [A-470: A quoted number before `ANY` of an array of columns fails](bugs/a-470-a-quoted-number-before-any.md)
 - [A-471: A quoted item of a mixed list loses the type of the other constants](bugs/a-471-a-quoted-item.md)
-- [A-472: A quoted subject has one type for all the columns of its list (open)](bugs/a-472-a-quoted-subject.md)
-- [A-473: Any view of nulls may be given other types (open)](bugs/a-473-a-view-of-nulls.md)
-- [A-474: A table may take the name of a sequence (open)](bugs/a-474-a-table-named-as-a-sequence.md)
-- [A-475: DDL that did nothing is recorded as a change after a rollback (open)](bugs/a-475-idle-ddl.md)
-- [A-476: A sequence's name may be longer than PostgreSQL keeps (open)](bugs/a-476-a-long-sequence-name.md)
+- [A-472: A quoted subject has one type for all the columns of its list](bugs/a-472-a-quoted-subject.md)
+- [A-473: Any view of nulls may be given other types](bugs/a-473-a-view-of-nulls.md)
+- [A-474: A table may take the name of a sequence](bugs/a-474-a-table-named-as-a-sequence.md)
+- [A-475: DDL that did nothing is recorded as a change after a rollback](bugs/a-475-idle-ddl.md)
+- [A-476: A sequence's name may be longer than PostgreSQL keeps](bugs/a-476-a-long-sequence-name.md)
 - [A-390: An `ALTER TABLE` that rewrites a table counts as its last `TRUNCATE`](bugs/a-390-a-rewrite-passes-for-a-truncation.md)
 - [A-391: Any copy of a cluster passes for the author of the backups of `1cfe6aed`](bugs/a-391-an-upgraded-copy.md)
 - [A-392: A table that `1cfe6aed` undropped can be undropped again by its former owner](bugs/a-392-undropped-before-the-upgrade.md)
@@ -455,6 +455,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [J-2: A quoted item of `IN`, `CASE` or `ANY` takes the wrong type](bugs/j-2-quoted-items-of-lists.md)
 - [J-3: `SET k = EXCLUDED.k` is dropped for a plain `NUMERIC` key](bugs/j-3-an-assigned-numeric-key.md)
 - [J-4: After `ALTER … TYPE NUMERIC`, a default has the old column's scale](bugs/j-4-the-scale-of-a-default.md)
+- [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
+- [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)
 - [H-13: A materialized view with a join is not restored from a dump](bugs/h-13-a-joining-view-in-a-dump.md)
 - [Z-5: The history lists DDL that was rolled back](bugs/z-5-ddl-that-was-rolled-back.md)

@@ -12,6 +12,13 @@ use serde::{Deserialize, Serialize};
 use crate::error::SqlState;
 use crate::{Error, Result};
 
+/// PostgreSQL cuts a longer name short.
+pub const KEPT_NAME_BYTES: usize = 63;
+
+pub fn cut(name: &str, bytes: usize) -> &str {
+    &name[..name.floor_char_boundary(bytes)]
+}
+
 /// The name of the one database.
 pub const DATABASE: &str = "silt";
 /// The schema that a new cluster has, and that holds whatever was made before there were others.

@@ -61,6 +61,7 @@ pub use self::source::{
 pub use self::tablet::{FoldScope, Job, JobOutput, Split, Tablet};
 pub use self::topic::{ChangeVersion, OriginTopic, SkippedRecords, TopicBackfill, TopicColumn};
 use crate::access::Access;
+use crate::names::{KEPT_NAME_BYTES, cut};
 use crate::{
     Column, ConstraintKind, Epoch, ForeignKeys, JobId, KeyHash, Lsn, NodeName, ObjectName, RelationName, Schema,
     SequenceId, TableId, TabletId,
@@ -198,7 +199,10 @@ impl Table {
     /// The name of its primary key's constraint, if it has a primary key.
     pub fn key_name(&self) -> Option<String> {
         let given = self.schema.constraints.iter().find(|it| it.kind == ConstraintKind::PrimaryKey);
-        let name = || given.map_or_else(|| format!("{}_pkey", self.name.name()), |it| it.name.clone());
+        // In a dump that PostgreSQL reads, it would be cut to just the table's name.
+        let own = self.name.name();
+        let stem = if own.len() == KEPT_NAME_BYTES { cut(own, KEPT_NAME_BYTES - "_pkey".len()) } else { own };
+        let name = || given.map_or_else(|| format!("{stem}_pkey"), |it| it.name.clone());
         (!self.schema.has_hidden_key()).then(name)
     }
 

@@ -305,7 +305,7 @@ impl Session {
     }
 
     fn note_success(&mut self, statement: &statement::Statement, tag: &str) {
-        let is_open = self.block.writes.as_ref().is_some_and(|writes| !writes.is_empty());
+        let is_open = self.block.writes.is_some();
         let effect = match statement {
             _ if !statement.is_ddl(tag) || self.block.resent.is_some() => CatalogEffect::None,
             statement::Statement::Write(_) | statement::Statement::Command(_) if is_open => CatalogEffect::Uncommitted,

@@ -37,6 +37,7 @@ pub(super) async fn create_table(
         workspace.rely_on([Premise::name(&catalog, &name)]);
         return Ok(Defined::noting(verb, Some(already_exists(&name))));
     }
+    sequence_names::check_free(&catalog, &name)?;
     let mut plain = ast::CreateTable { temporary: false, global: None, on_commit: None, query: None, ..create.clone() };
     // The query is planned first, because a name in it must not come to mean the new table.
     let mut rows = None;

@@ -263,6 +263,7 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                 }
             };
             let new_name = if let Ddl::Naming(NamingDdl::Rename { to, .. }) = &ddl { Some(to.clone()) } else { None };
+            new_name.iter().try_for_each(|name| super::sequence_names::check_free(&catalog, name))?;
             workspace.push_ddl(ddl).await?;
             if let Some(name) = new_name {
                 super::sequence_names::tell_apart(workspace, &name).await?;

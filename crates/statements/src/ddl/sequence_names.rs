@@ -3,9 +3,22 @@
 use std::collections::{BTreeMap, HashSet};
 
 use silt_core::catalog::{Catalog, Table};
-use silt_core::{Column, RelationName, Result, Schema};
+use silt_core::error::SqlState;
+use silt_core::names::{KEPT_NAME_BYTES, cut};
+use silt_core::{Column, Error, RelationName, Result, Schema};
 use silt_log::{Alteration, Ddl};
 use silt_txn::workspace::Workspace;
+
+/// Fails if a table or a view would take the name of a column's sequence.
+pub(super) fn check_free(catalog: &Catalog, name: &RelationName) -> Result<()> {
+    match catalog.columns_with_sequence(name).next().filter(|_| !catalog.names.contains_key(name)) {
+        Some((table, column)) => Err(Error::invalid(
+            SqlState::DUPLICATE_TABLE,
+            format!("relation \"{name}\" already exists: it is the sequence of {}.{}", table.name, column.name),
+        )),
+        None => Ok(()),
+    }
+}
 
 /// Call this when a table has been made, altered or renamed. As in PostgreSQL, a name that is taken gets a number: `a_b_c_seq1`.
 pub(super) async fn tell_apart(workspace: &mut Workspace, name: &RelationName) -> Result<()> {
@@ -32,15 +45,19 @@ fn new_names(catalog: &Catalog, table: &Table) -> BTreeMap<String, String> {
     if numbered(catalog, table).next().is_none() {
         return names;
     }
-    let mut taken: HashSet<_> = catalog.names_in(schema).cloned().collect();
+    // A dump must tell them apart in PostgreSQL too, unless the table's own name is too long for that.
+    let limit = if table.name.name().len() <= KEPT_NAME_BYTES { KEPT_NAME_BYTES } else { usize::MAX };
+    let kept = |name: &RelationName| cut(name.name(), limit).to_owned();
+    let mut taken: HashSet<_> = catalog.names_in(schema).chain([&table.name]).map(kept).collect();
     for other in catalog.tables.values().filter(|it| it.name != table.name && it.name.schema() == schema) {
-        taken.extend(numbered(catalog, other).map(|column| other.sequence_name(column)));
+        taken.extend(numbered(catalog, other).map(|column| kept(&other.sequence_name(column))));
     }
     for column in numbered(catalog, table) {
         let wanted = table.sequence_name(column);
-        if !taken.insert(wanted.clone()) {
-            let mut others = (1_u32..).map(|number| format!("{}{number}", wanted.name()));
-            let free = others.find(|other| taken.insert(RelationName::new(schema, other)));
+        if !taken.insert(kept(&wanted)) {
+            let numbers = (1_u32..).map(|number| number.to_string());
+            let mut others = numbers.map(|number| format!("{}{number}", cut(wanted.name(), limit - number.len())));
+            let free = others.find(|other| taken.insert(other.clone()));
             names.extend(free.map(|free| (column.name.clone(), free)));
         }
     }

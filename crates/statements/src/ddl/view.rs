@@ -36,7 +36,7 @@ use silt_txn::values::syntax::{self, derived, quoted, refuse};
 use silt_txn::workspace::Workspace;
 
 use super::reshaping::{Effect, Reshaping};
-use super::{Defined, already_exists, instants, temporary};
+use super::{Defined, already_exists, instants, sequence_names, temporary};
 
 const OTHER_OPTIONS: &str = "an option of a view other than security_barrier";
 
@@ -74,6 +74,7 @@ pub(super) async fn create_view(
         workspace.rely_on([Premise::identity(&catalog, &name)]);
         return Ok(Defined::noting(verb, Some(already_exists(&name))));
     }
+    sequence_names::check_free(&catalog, &name)?;
     if is_materialized {
         refuse(name.is_temporary(), "a materialized view that is temporary, or reads what is temporary,")?;
         let scope = workspace.scope_to_describe(&query, bindings).await?;
@@ -134,6 +135,13 @@ pub(super) async fn create_view(
         // Nothing is above a new view, so only its own role could suffer from what that role changes.
         workspace.rely_on(definitions(&catalog, view.depends_on.clone(), Some(workspace.role())));
     }
+    // Its types may change, so those of the views above it that make sense must still do so afterwards.
+    let mut above_placeholder = Vec::new();
+    if kept.is_some() && catalog.view_named(&name).is_some_and(|old| is_placeholder(old)) {
+        for user in views_over(&catalog, [&name]) {
+            above_placeholder.extend(column_names(workspace, user, bindings).await?.map(|_| user));
+        }
+    }
     let ddl = Ddl::CreateView { name: name.clone(), view, or_replace: create.or_replace };
     match kept.filter(|&kept| kept < columns.len()) {
         Some(kept) => {
@@ -143,6 +151,12 @@ pub(super) async fn create_view(
         }
         None => workspace.push_ddl(ddl).await?,
     };
+    for user in above_placeholder {
+        if column_names(workspace, user, bindings).await?.is_none() {
+            let message = format!("view \"{name}\" must keep the types of the columns that \"{user}\" uses");
+            return Err(Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
+    }
     // A stored text is planned by slightly different rules than a client's.
     let expected = Vec::from_iter(columns.into_iter().map(|column| column.name));
     if kept.is_some() && column_names(workspace, &name, bindings).await? != Some(expected) {
