@@ -18,8 +18,8 @@ class Case:
     def result(self):
         """`passed`, `failed` or `skipped`, or None if it has yet to be run, or must be run again.
 
-        A broken assertion is evidence, and is never tried again. An error in the set-up is none. Nor is it evidence of a
-        fix that a case holds once, since a busy machine can hide a bug. So those two fail only if no try gives another verdict.
+        Nothing is tried again after a broken assertion, an error or a hang. But it is no evidence of a fix that an open bug's
+        case holds once, since a busy machine can hide a bug. So that fails only if every try holds.
         """
         if not self.verdicts:
             return None
@@ -30,7 +30,7 @@ class Case:
             return "skipped" if last == "error" else "passed"
         if last == self.expected:
             return "passed"
-        return "failed" if last == "broken" or len(self.verdicts) == TRIES else None
+        return "failed" if last != "holds" or len(self.verdicts) == TRIES else None
 
 
 def rows(file):

@@ -82,8 +82,8 @@ def is_sql_case(name):
 
 
 def may_share(case):
-    """An open bug may harm the servers, and a case that has met an error is tried again with servers of its own."""
-    return case.expected == "holds" and not case.traits and not case.verdicts and is_sql_case(case.name)
+    """An open bug may harm the servers."""
+    return case.expected == "holds" and not case.traits and is_sql_case(case.name)
 
 
 class Attempt:
@@ -192,7 +192,7 @@ def main():
     while waiting := [case for case in chosen if not case.result()]:
         run([case for case in waiting if "alone" not in case.traits], jobs, options.gigabytes)
         run([case for case in waiting if "alone" in case.traits], 1, options.gigabytes)
-        jobs = max(1, jobs // 3)  # What a busy machine has spoiled is tried again on a calmer one.
+        jobs = max(1, jobs // 3)  # A bug that a busy machine has hidden is looked for on a calmer one.
 
     for bug in open_bugs():
         own = [case for case in chosen if case.bug == bug and case.expected != "holds"]
