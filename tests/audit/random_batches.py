@@ -58,6 +58,8 @@ def some_calls(rng, keys):
             # Of two bad values, either may be reported.
             if rng.random() < 0.01:
                 first = rng.choice(keys[-2:])
+            elif rng.random() < 0.01:
+                second = rng.choice(keys[-2:])
             elif rng.random() < 0.02:
                 value = rng.choice([None, "x", "990"])
             yield sql, [value for i, value in enumerate([first, value, second]) if f"${i + 1}" in sql]
@@ -122,6 +124,8 @@ def main():
     isolate()
     with Cluster() as cluster, Postgres() as server:
         silt, postgres = cluster.connect(prepare_threshold=None), server.connect(prepare_threshold=None)
+        # With a generic plan, which it may choose at any run, it refuses a value that does not fit only if a row is to get it.
+        postgres.execute("SET plan_cache_mode = force_custom_plan")
         wrong = sum(differs(random.Random(f"{options.seed} {i}"), f"t{i}", silt, postgres, counts) for i in range(options.tables))
     print(f"seed {options.seed}: {dict(counts)}; {wrong} tables differ")
     raise SystemExit(bool(wrong))

@@ -146,16 +146,20 @@ def check_at_rest(cluster, nemesis, keeps_history, keeps_a_day):
         left = [name for name in objects() if not (name.endswith(".manifest") and name.split("/")[-2] in kept)]
         return len(left) > 4 and f"{len(left)}, such as {left[:8]}"
 
-    ask(ip, f"DROP TABLE {', '.join(before)} CASCADE")
+    # This comes first, since its checkpoint reuses no pack, and so would hide one that a dropped table keeps.
     if ask(ip, "SELECT 1 FROM silt.query_history LIMIT 1"):
         ask(ip, "DELETE FROM silt.query_history")
         ask(ip, "VACUUM FULL silt.query_history")
+    ask(ip, f"DROP TABLE {', '.join(before)} CASCADE")
     if keeps_history:
         # The tables' expiry brings one more checkpoint, and only then does the one before it begin to age.
         eventually(cluster, "P59", objects_besides_the_manifests_of_history)
     eventually(cluster, "P59", objects_that_outlive_every_table)
     if gone := {name for name in cluster.versions if "revoked/" in name} - set(cluster.objects()):
         cluster.violate("P115", f"revocations were deleted: {gone}")
+    # One for each log node at each fault, and at the cold start.
+    if (revoked := sum("revoked/" in name for name in cluster.objects())) > len(cluster.of("log")) * (nemesis.dealt.total() + 1):
+        cluster.violate("P69", f"{nemesis.dealt.total()} faults left {revoked} revocations")
 
 
 def sabotage(cluster, workload):
