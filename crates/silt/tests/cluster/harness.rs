@@ -32,8 +32,12 @@ pub const SILT: &str = env!("CARGO_BIN_EXE_silt");
 pub const PATIENCE: Duration = Duration::from_secs(120);
 /// The leader renews its lease in the bucket even while the cluster is idle. This is for tests that count all other requests.
 pub const NO_RENEWALS: &str = "--set=fold.lease_interval=1h";
+const NO_HISTORY: &str = "history.retention=0s";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 25;
+
+/// The tests of faults run a second time with this, which gives every cluster the default history of tables and of queries.
+static KEEPS_HISTORY: LazyLock<bool> = LazyLock::new(|| std::env::var_os("SILT_TESTS_KEEP_HISTORY").is_some());
 
 static TURNS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new((std::thread::available_parallelism().map_or(1, usize::from) / 3).clamp(1, 10)));
@@ -125,7 +129,12 @@ impl Cluster {
             .process_group(0)
             .spawn()
             .unwrap();
-        let options = options.iter().map(|option| option.to_string()).chain([format!("--port={port}")]).collect();
+        let retention = if *KEEPS_HISTORY { "history.retention=24h" } else { NO_HISTORY };
+        let options = options
+            .iter()
+            .map(|option| option.replace(NO_HISTORY, retention))
+            .chain([format!("--port={port}")])
+            .collect();
         Self { dir, port, options, variables: Vec::new(), janitor, _ports: ports, _turn: turn }
     }
 
@@ -314,10 +323,11 @@ fn claim_one_of(mut first_ports: impl Iterator<Item = u16>) -> Option<(u16, TcpL
     })
 }
 
-/// The nodes that it starts write only what their clients do, so that a test can count tables, objects and log entries.
+/// Unless it [keeps history](KEEPS_HISTORY), the nodes that it starts write only what their clients do,
+/// so that a test can count tables, objects and log entries.
 pub fn silt_command() -> Command {
     let mut command = Command::new(SILT);
-    command.env("SILT_NO_QUERY_HISTORY", "1");
+    command.env("SILT_NO_QUERY_HISTORY", (!*KEEPS_HISTORY).to_string());
     command
 }
 
