@@ -16,7 +16,6 @@ mod roles;
 mod routines;
 mod source;
 mod tables;
-mod types;
 mod variables;
 mod view_columns;
 
@@ -44,9 +43,10 @@ pub(crate) use self::regclass::{relation_argument, relation_operand};
 pub(crate) use self::roles::{check_rights_shown, former_role_name};
 pub use self::source::{Cell, RowSource, SuppliedTable, SystemRow};
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
-pub(crate) use self::types::{OID_ALIASES, SystemType};
 pub(crate) use self::view_columns::ViewColumns;
 use crate::request::{Query, QueryDescription};
+use silt_sql::types::listed as types;
+pub(crate) use silt_sql::types::listed::{OID_ALIASES, SystemType};
 
 /// Asks a node for its settings. The list is empty if the node does not answer soon.
 pub type FetchSettings = Box<dyn Fn(&Member) -> BoxFuture<'static, Vec<ReportedSetting>> + Send + Sync>;

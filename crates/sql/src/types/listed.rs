@@ -5,16 +5,16 @@
 
 use std::sync::LazyLock;
 
+use crate::functions::{Function, LazyUdf, Nulls};
+use crate::types::PgType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
 use silt_core::ColumnType;
-use silt_sql::functions::{Function, LazyUdf, Nulls};
-use silt_sql::types::PgType;
 
 /// A row of `pg_type`. The letters and numbers mean what they mean there.
 #[derive(Clone)]
-pub(super) struct ListedType {
+pub struct ListedType {
     pub oid: u32,
     pub name: String,
     pub array_oid: u32,
@@ -30,7 +30,7 @@ pub(super) struct ListedType {
     pub sql_name: String,
 }
 
-pub(super) static TYPES: LazyLock<Vec<ListedType>> = LazyLock::new(|| {
+pub static TYPES: LazyLock<Vec<ListedType>> = LazyLock::new(|| {
     let lines = include_str!("types.txt").lines().filter(|line| !line.starts_with('#'));
     let bases = lines.map(|line| ListedType::parse(line).expect("types.txt is well formed")).collect_vec();
     let arrays = bases.iter().filter(|base| base.array_oid != 0).map(ListedType::array).collect_vec();
@@ -86,12 +86,12 @@ fn with_oid(oid: u32) -> Option<&'static ListedType> {
     TYPES.iter().find(|ty| ty.oid == oid)
 }
 
-pub(super) fn oid_of_short_name(name: &str) -> Option<u32> {
+pub fn oid_of_short_name(name: &str) -> Option<u32> {
     TYPES.iter().find(|ty| ty.name == name).map(|ty| ty.oid)
 }
 
 /// The type that SQL means by this text, such as `pg_catalog.int4`, `VARCHAR(20)` or `double precision[]`.
-pub(super) fn oid_of_name(text: &str) -> Option<u32> {
+pub fn oid_of_name(text: &str) -> Option<u32> {
     let text = text.to_lowercase().split(['(', ')']).step_by(2).join(" ").split_whitespace().join(" ");
     let text = text.strip_prefix("pg_catalog.").unwrap_or(&text);
     if let Some(item) = text.strip_suffix("[]") {
@@ -110,7 +110,7 @@ pub(super) fn oid_of_name(text: &str) -> Option<u32> {
 }
 
 /// The type's name in SQL, with what its packed modifier says.
-pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
+pub fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
     let Some(ty) = with_oid(oid.try_into().ok()?) else { return absent_type(oid, modifier) };
     if ty.is_array() {
         return Some(formatted(ty.item_oid.into(), modifier)? + "[]");
@@ -133,7 +133,7 @@ pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
 }
 
 /// Whether PostgreSQL has a built-in type of this name.
-pub(super) fn is_built_in(name: &str) -> bool {
+pub fn is_built_in(name: &str) -> bool {
     let is_it =
         |line: &str| line.splitn(3, ' ').nth(2).is_some_and(|it| it.eq_ignore_ascii_case(name.trim_end_matches("[]")));
     let is_short = ["timetz", "varbit"].iter().any(|it| it.eq_ignore_ascii_case(name.trim_end_matches("[]")));
@@ -156,7 +156,7 @@ fn absent_type(oid: i64, modifier: Option<i64>) -> Option<String> {
 }
 
 /// The type that holds the values of a catalog's column, and what sets them apart from its other values.
-pub(super) fn held_as(oid: u32) -> (PgType, Option<SystemType>) {
+pub fn held_as(oid: u32) -> (PgType, Option<SystemType>) {
     let ty = with_oid(oid).expect("a catalog's column has a listed type");
     if ty.is_array() {
         let (item, system_type) = held_as(ty.item_oid);
@@ -173,7 +173,7 @@ pub(super) fn held_as(oid: u32) -> (PgType, Option<SystemType>) {
 
 /// What a value of the catalogs is, beyond its Arrow type. For an array it describes the elements, except as noted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SystemType {
+pub enum SystemType {
     Oid,
     /// The single letter that PostgreSQL calls `"char"`.
     Char,
@@ -187,7 +187,7 @@ pub(crate) enum SystemType {
     ZeroBased,
 }
 
-pub(crate) const OID_ALIASES: [&str; 11] = [
+pub const OID_ALIASES: [&str; 11] = [
     "regclass",
     "regcollation",
     "regconfig",
@@ -226,7 +226,7 @@ impl SystemType {
         matches!(expr, Expr::ScalarFunction(call) if call.func == *MARK)
     }
 
-    pub(super) fn mark(self, value: Expr) -> Expr {
+    pub fn mark(self, value: Expr) -> Expr {
         let name = match self {
             Self::Oid => "oid",
             Self::Char => "char",
