@@ -455,6 +455,15 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [J-2: A quoted item of `IN`, `CASE` or `ANY` takes the wrong type](bugs/j-2-quoted-items-of-lists.md)
 - [J-3: `SET k = EXCLUDED.k` is dropped for a plain `NUMERIC` key](bugs/j-3-an-assigned-numeric-key.md)
 - [J-4: After `ALTER … TYPE NUMERIC`, a default has the old column's scale](bugs/j-4-the-scale-of-a-default.md)
+- [A-500: `LOCK` does not protect a swap from a later commit](bugs/a-500-a-swap-under-a-lock.md)
+- [A-501: An open write lands in a table that has been rotated away](bugs/a-501-a-write-across-a-rename.md)
+- [A-502: A transaction misses its own write when its table's name moves on](bugs/a-502-a-name-that-moves-on.md)
+- [A-503: An open `INSERT … SELECT` brings truncated rows back](bugs/a-503-truncated-rows-return.md)
+- [A-504: An open `RESTORE TABLE` gives values of a `SERIAL` again](bugs/a-504-a-restore-and-new-serials.md)
+- [A-505: A string that copies no row and truncates loses rows](bugs/a-505-a-string-that-drains-a-table.md)
+- [A-506: `CLONE` and `RESTORE TABLE` are no part of a migration](bugs/a-506-clones-and-restores-in-migrations.md)
+- [A-507: A reload that renames its table is not protected](bugs/a-507-a-reload-that-renames.md)
+- [A-523: A pooled connection is spoiled by the loss of no temporary table](bugs/a-523-an-empty-temporary-schema.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

@@ -1,8 +1,8 @@
-//! The tables that DDL empties, drops or renames. The commit decides which of them have been reloaded.
+//! The tables that DDL empties, restores, drops or renames. The commit decides which of them have been reloaded.
 
 use silt_core::catalog::Catalog;
 use silt_core::{Lsn, RelationName, TableId};
-use silt_log::{Ddl, NamingDdl};
+use silt_log::{Adoption, AdoptionKind, Ddl, NamingDdl};
 
 /// A committed table whose rows or whose name a statement took away, at the snapshot `since`.
 pub struct Displaced {
@@ -17,6 +17,7 @@ pub(crate) fn displaced_by(ddl: &Ddl, catalog: &Catalog, since: Lsn) -> Vec<Disp
         Ddl::Truncate { name } | Ddl::DropTable { name, .. } | Ddl::Naming(NamingDdl::Rename { name, .. }) => {
             vec![name]
         }
+        Ddl::Adopt(Adoption { name, kind: AdoptionKind::Restore, .. }) => vec![name],
         Ddl::Naming(NamingDdl::DropSchema { name, .. } | NamingDdl::RenameSchema { name, .. }) => {
             catalog.names_in(name).collect()
         }

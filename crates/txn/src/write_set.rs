@@ -13,7 +13,7 @@ use silt_core::error::SqlState;
 use silt_core::{Column, Error, Lsn, Result, SchemaVersion, Sequence, TableId};
 use silt_fence::{Confirmed, LoadFiles};
 use silt_host::Host;
-use silt_log::{Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
+use silt_log::{Adoption, AdoptionKind, Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
 
 use crate::buffer::Buffer;
 use crate::convert;
@@ -69,14 +69,18 @@ impl SchemaSeen {
 }
 
 pub enum WriteStep {
-    /// With the table that it truncates, if it does.
+    /// With the table that it truncates or restores, if it does.
     Ddl(Ddl, Option<TableId>),
     Write(TableWrite),
 }
 
 fn truncated_by(ddl: &Ddl, catalog: &Catalog) -> Option<TableId> {
-    let (Ddl::Truncate { name } | Ddl::AlterTable { name, .. }) = ddl else { return None };
-    catalog.table_named(name).filter(|_| ddl.empties_table()).map(|table| table.id)
+    let name = match ddl {
+        Ddl::Truncate { name } | Ddl::AlterTable { name, .. } if ddl.empties_table() => name,
+        Ddl::Adopt(Adoption { name, kind: AdoptionKind::Restore, .. }) => name,
+        _ => return None,
+    };
+    catalog.table_named(name).map(|table| table.id)
 }
 
 /// A point that a transaction can be rolled back to. The default is its start.
@@ -379,6 +383,7 @@ impl WriteSet {
             }
             *write = converted;
         }
+        self.names.check_written(&catalog)?;
         Ok(catalog)
     }
 }

@@ -6,7 +6,7 @@
 //! A: COPY t …; COMMIT                would leave half of its rows in each
 //! ```
 //!
-//! PostgreSQL makes B wait. Here A's first write counts as having come before B, so A fails if it uses the name again afterwards.
+//! PostgreSQL makes B wait. Here A fails, even if it only commits: B may since have copied the rows of the table that was `t`.
 //! If A has only read the table, it fails if it then changes the other one: it may be deleting the rows that it thinks it has copied.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, ColumnId, Error, RelationName, Result};
-use silt_log::Ddl;
+use silt_log::{Ddl, Premise};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum NameUse {
@@ -66,14 +66,24 @@ impl WrittenNames {
     /// Fails if this table's name, or that of a column, meant another one earlier, unless both uses only read.
     pub fn check(&self, table: &Table, usage: NameUse) -> Result<()> {
         match self.tables.get(&table.name) {
-            Some(then) if then.usage.max(usage) == NameUse::Write && !then.hold_in(table) => {
-                Err(Error::retry(format!(
-                    "{} or one of its columns was replaced after this transaction used it; nothing was written",
-                    table.name
-                )))
-            }
+            Some(then) if then.usage.max(usage) == NameUse::Write && !then.hold_in(table) => Err(then.broken()),
             _ => Ok(()),
         }
+    }
+
+    /// Fails if a name that has been written under means something else in this catalog, which has the transaction's own DDL.
+    pub fn check_written(&self, own: &Catalog) -> Result<()> {
+        let is_broken = |then: &&NameMeanings| !own.table_named(&then.table.name).is_some_and(|now| then.hold_in(now));
+        self.written().find(is_broken).map_or(Ok(()), |then| Err(then.broken()))
+    }
+
+    /// What the log must check for that, after the last step. It notices other columns by their schema's version.
+    pub fn premises(&self) -> impl Iterator<Item = Premise> {
+        self.written().map(|then| Premise::Table { name: then.table.name.clone(), id: then.table.id, version: None })
+    }
+
+    fn written(&self) -> impl Iterator<Item = &NameMeanings> {
+        self.tables.values().filter(|then| then.usage == NameUse::Write)
     }
 
     /// Checks the tables that the transaction's own DDL has changed, and forgets the names to which it has given another meaning.
@@ -104,6 +114,13 @@ struct NameMeanings {
 }
 
 impl NameMeanings {
+    fn broken(&self) -> Error {
+        Error::retry(format!(
+            "{} was renamed, or it or a column was replaced, after this transaction used it; nothing was written",
+            self.table.name
+        ))
+    }
+
     fn hold_in(&self, now: &Table) -> bool {
         let has_traded = |column: &Column| self.columns.get(&*column.name).is_some_and(|&then| then != column.id);
         self.table.id == now.id

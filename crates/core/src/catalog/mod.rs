@@ -216,6 +216,10 @@ impl Table {
         format!("{}_{}_seq", self.name.name(), column.name)
     }
 
+    pub fn newest_tablet(&self) -> TabletId {
+        *self.tablets.values().max().expect("tablets cover every hash")
+    }
+
     pub fn tablet_of(&self, hash: KeyHash) -> TabletId {
         *self.tablets.get_prev(&hash).expect("tablets cover every hash").1
     }
@@ -333,6 +337,13 @@ impl Catalog {
     pub fn names_in<'a>(&'a self, schema: &'a str) -> impl Iterator<Item = &'a RelationName> {
         let from_first = self.names.range(RelationName::new(schema, "")..);
         from_first.map(|(name, _)| name).take_while(move |name| name.schema() == schema)
+    }
+
+    /// Whether none of a table's tablets comes from those that it had when `newest` was its [newest](Table::newest_tablet). It looks
+    /// the same if every one has been split twice.
+    pub fn was_emptied(&self, table: TableId, newest: TabletId) -> bool {
+        let mut tablets = self.tables.get(&table).into_iter().flat_map(|table| self.tablets_of(table));
+        tablets.all(|tablet| tablet.parent.unwrap_or(tablet.id) > newest)
     }
 
     /// The columns whose sequences have this name. There can be several, as `a.b_c` and `a_b.c` show.

@@ -35,12 +35,14 @@ pub struct TemporarySchema {
     pub name: String,
     pub node: NodeName,
     is_created: AtomicBool,
+    /// Whether it is known to have no table or view, so that nothing is lost with it.
+    is_empty: AtomicBool,
 }
 
 impl TemporarySchema {
     /// `number` must be drawn at random, so that no session ever gets the schema of another.
     pub fn new(number: u64, node: NodeName) -> Self {
-        Self { name: format!("{OWN_TEMPORARY_SCHEMA}_{number}"), node, is_created: AtomicBool::new(false) }
+        Self { name: format!("{OWN_TEMPORARY_SCHEMA}_{number}"), node, is_created: false.into(), is_empty: true.into() }
     }
 
     /// Whether a transaction that created it is known to have committed.
@@ -50,6 +52,10 @@ impl TemporarySchema {
 
     pub fn set_created(&self, is_created: bool) {
         self.is_created.store(is_created, Ordering::Relaxed);
+    }
+
+    pub fn set_empty(&self, is_empty: bool) {
+        self.is_empty.store(is_empty, Ordering::Relaxed);
     }
 }
 
@@ -62,8 +68,12 @@ impl Default for SearchPath {
 impl SearchPath {
     /// A path that can name what is in this temporary schema. It is for Silt's own queries, and never for a client's.
     pub fn as_owner_of(schema: &str) -> Self {
-        let temporary =
-            TemporarySchema { name: schema.to_owned(), node: "".into(), is_created: AtomicBool::new(false) };
+        let temporary = TemporarySchema {
+            name: schema.to_owned(),
+            node: "".into(),
+            is_created: false.into(),
+            is_empty: true.into(),
+        };
         Self { listed: [].into(), temporary: Some(Arc::new(temporary)) }
     }
 
@@ -122,7 +132,8 @@ impl SearchPath {
     /// Fails if the session has lost its temporary tables. Otherwise the name of one could silently come to mean a
     /// permanent table.
     pub fn check_temporary(&self, catalog: &Catalog) -> Result<()> {
-        if self.temporary.as_ref().is_some_and(|it| it.is_created() && !catalog.namespaces.contains(&it.name)) {
+        let is_in_use = |it: &TemporarySchema| it.is_created() && !it.is_empty.load(Ordering::Relaxed);
+        if self.temporary.as_ref().is_some_and(|it| is_in_use(it) && !catalog.namespaces.contains(&it.name)) {
             let message = "this connection's temporary tables were dropped while its node was cut off from the cluster; \
                            connect again, or run DISCARD TEMP";
             return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message));

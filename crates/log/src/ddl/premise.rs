@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Object, RoleId};
 use silt_core::catalog::{Catalog, Relation, View};
-use silt_core::{Error, KeyHash, RelationName, Result, SchemaVersion, TableId};
+use silt_core::{Error, KeyHash, RelationName, Result, SchemaVersion, TableId, TabletId};
 
 use super::{Alteration, Ddl, NamingDdl, SequenceDdl};
 use crate::{AccessDdl, PUBLIC};
@@ -60,6 +60,12 @@ pub enum Premise {
     Owner {
         object: Object,
         owner: RoleId,
+    },
+    /// The table has not been emptied since this was its newest tablet. Since data version 17.
+    Rows {
+        name: RelationName,
+        table: TableId,
+        newest: TabletId,
     },
 }
 
@@ -124,12 +130,13 @@ impl Premise {
             Self::Role { name, id: Some(id) } => catalog.access.name_of(*id) == Some(name),
             Self::Role { name, id: None } => catalog.access.find(name).is_none(),
             Self::Owner { object, owner } => catalog.access.acl(object).owner == *owner,
+            &Self::Rows { table, newest, .. } => !catalog.was_emptied(table, newest),
         };
         if holds {
             return Ok(());
         }
         let subject = match self {
-            Self::Name { name, .. } | Self::Table { name, .. } | Self::View { name, .. } => {
+            Self::Name { name, .. } | Self::Table { name, .. } | Self::View { name, .. } | Self::Rows { name, .. } => {
                 format!("relation \"{name}\"")
             }
             Self::ViewsOver { table, .. } => format!("a view over \"{table}\""),

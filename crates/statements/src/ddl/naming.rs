@@ -354,6 +354,9 @@ async fn lock(workspace: &mut Workspace, catalog: &Catalog, name: &RelationName)
     let has = |privilege| catalog.access.check_named(workspace.role(), name, privilege);
     has(Privileges::TRUNCATE).or_else(|_| has(Privileges::DELETE)).or_else(|_| has(Privileges::UPDATE))?;
     workspace.rely_on([Premise::identity(catalog, name)]);
+    // Its client may copy the rows in a way that nothing here sees.
+    let snapshot = workspace.snapshot().await?;
+    workspace.note_read(table, &snapshot)?;
     workspace.read_whole_table(table.id).await
 }
 

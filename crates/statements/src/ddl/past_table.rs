@@ -163,6 +163,9 @@ impl PastStatement<'_> {
             None => {
                 let table = present_table(&now, of, self.bindings)?;
                 self.check_cloneable(table).await?;
+                let snapshot = self.workspace.snapshot().await?;
+                self.workspace.note_read(table, &snapshot)?;
+                drop(snapshot);
                 let (held, kept) = self.hold().await?;
                 let origin = self.read(kept.checkpoint, Some(held)).await?;
                 let table = origin.catalog().tables.get(&table.id).ok_or_else(|| no_such_relation(of))?.clone();
@@ -230,6 +233,8 @@ impl PastStatement<'_> {
             let is_ahead_of = |value: i128| (reached - value) * i128::from(sequence.increment.signum()) > 0;
             if now.owns_sequence(column) && !table.schema.has_sequence(sequence.id) && is_ahead_of(sequence.first) {
                 let first = next_value(present, column).filter(|&next| !is_ahead_of(next)).unwrap_or(reached);
+                // Rows that are added from now on would have values that the new numbering gives again.
+                self.workspace.read_whole_table(present.id).await?;
                 self.workspace.push_ddl(identity::renumber(self.workspace, present, column, first)).await?;
             }
         }

@@ -8,6 +8,7 @@
 //! Read sets alone keep the commit correct. A lock that expires costs only another round, with a longer lock. So a lone
 //! statement, which can always be run again, commits in the end.
 
+mod copied_back;
 mod growth;
 mod migration;
 mod reload;
@@ -94,6 +95,7 @@ impl OptimisticCommit {
         if workspace.assumed().is_some() && (workspace.writes().is_empty() || workspace.writes().has_ddl()) {
             return Ok(CommitEnding::StartOver);
         }
+        copied_back::protect(workspace);
         let mut reloaded = 0;
         if workspace.writes().has_ddl() {
             let catalog = workspace.catalog().await?;
@@ -341,6 +343,11 @@ async fn ops(
             }
         };
         ops.push(Op::Staged { id, void: write.void_since_staged.clone() });
+    }
+    // An assumed catalog is refused after any DDL.
+    if workspace.assumed().is_none() {
+        let names = Vec::from_iter(workspace.writes().names.premises());
+        ops.extend((!names.is_empty()).then_some(Op::Expect(names)));
     }
     ops.extend(workspace.private_sequences().ops());
     Ok(ops)

@@ -29,7 +29,7 @@ pub(super) async fn protect(workspace: &mut Workspace) -> Result<usize> {
     let truncated = BTreeSet::from_iter(writes.truncated_tables());
     let is_reloaded = |displaced: &&Displaced| match own.names.get(&displaced.name) {
         Some(heir) => *heir != Relation::Table(displaced.table) || truncated.contains(&displaced.table),
-        None => false,
+        None => truncated.contains(&displaced.table) && own.tables.contains_key(&displaced.table),
     };
     let read = |&Displaced { table, since, .. }| ReadSet { table, since, keys: None, kind: ReadSetKind::Unchanged };
     let reads = Vec::from_iter(writes.displaced().iter().filter(is_reloaded).map(read));

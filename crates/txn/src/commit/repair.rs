@@ -1,8 +1,8 @@
 //! Bringing one write up to date with what others have written since it was read.
 
-use silt_core::catalog::{Catalog, Table};
+use silt_core::catalog::Table;
 use silt_core::change::BatchBuilder;
-use silt_core::{Error, KeyHash, Lsn, Result, TableId, TabletId};
+use silt_core::{Error, KeyHash, Lsn, Result};
 use silt_log::{Conflict, ReadSet, ReadSetKind};
 
 use crate::checks;
@@ -87,7 +87,11 @@ pub(super) async fn repair(
         // The statement chose its keys among rows that are all gone, and has seen none of those that have replaced them.
         ConflictRepair::Redo | ConflictRepair::Verify
             if workspace.overlay().keeps_stored(table.id)
-                && was_emptied(table.id, first_read.catalog(), now.catalog()) =>
+                && first_read
+                    .catalog()
+                    .tables
+                    .get(&table.id)
+                    .is_none_or(|then| now.catalog().was_emptied(then.id, then.newest_tablet())) =>
         {
             return overtaken(workspace, &table);
         }
@@ -154,13 +158,6 @@ fn hash_filter(write: &TableWrite) -> impl Fn(&KeyHash) -> bool + use<> {
 fn overtaken(workspace: &Workspace, table: &Table) -> Result<Option<u64>> {
     let changed = format!("another transaction changed a row of {} that this one used", table.name);
     if workspace.is_lone() { Ok(None) } else { Err(Error::retry(changed + "; nothing was written")) }
-}
-
-/// Whether none of a table's tablets comes from those that it had. It looks the same if every one has been split twice.
-fn was_emptied(table: TableId, then: &Catalog, now: &Catalog) -> bool {
-    let existed = |tablet: TabletId| then.tablets.contains_key(&tablet);
-    let mut tablets = now.tables.get(&table).into_iter().flat_map(|table| now.tablets_of(table));
-    tablets.all(|tablet| !existed(tablet.id) && !tablet.parent.is_some_and(existed))
 }
 
 /// Fetches the hints of the writes that became partial updates when someone added a column.

@@ -224,9 +224,9 @@ impl Workspace {
         self.lone_start.is_some()
     }
 
-    /// Makes the next statement lone, unless an earlier one has done something that starting over would undo.
+    /// Makes the next statement lone, unless an earlier one has done or read something that starting over would forget.
     pub fn try_make_lone(&mut self) -> bool {
-        if self.writes.is_empty() && self.writes.table_reads().is_empty() {
+        if self.writes.is_empty() && self.writes.table_reads().is_empty() && self.tables_read.is_empty() {
             self.lone_start = Some(self.writes.savepoint());
         }
         self.is_lone()
@@ -444,11 +444,14 @@ impl Workspace {
     pub async fn create_temporary_schema(&mut self, schema: &Arc<TemporarySchema>) -> Result<()> {
         let create = NamingDdl::CreateTemporarySchema { name: schema.name.clone(), node: schema.node.clone() };
         if self.push_ddl(Ddl::Naming(create)).await? {
+            // It may have been dropped while it was empty.
+            schema.set_created(false);
             self.new_temporary_schema = Some(Arc::clone(schema));
         } else if self.new_temporary_schema.is_none() {
             // An earlier commit created it, although its outcome may never have been learned.
             schema.set_created(true);
         }
+        schema.set_empty(false);
         Ok(())
     }
 
@@ -458,6 +461,11 @@ impl Workspace {
             |step: &WriteStep| matches!(step, WriteStep::Ddl(Ddl::Naming(NamingDdl::CreateTemporarySchema { .. }), _));
         if let Some(schema) = self.new_temporary_schema.as_ref().filter(|_| self.writes.steps().iter().any(creates)) {
             schema.set_created(true);
+        }
+        if let Some((schema, view)) = self.search_path.temporary.as_ref().zip(self.view.as_ref())
+            && self.writes.has_ddl()
+        {
+            schema.set_empty(view.catalog().names_in(&schema.name).next().is_none());
         }
     }
 

@@ -1,0 +1,36 @@
+"""Connections that a pool keeps for one client after another."""
+
+import signal
+
+from harness import Cluster, case, outcome, until
+
+TEMPORARY_SCHEMAS = "SELECT count(*) FROM silt.schemas WHERE name ~ '^pg_temp'"
+
+
+def after_a_pause(statements, *later):
+    with Cluster() as cluster:
+        db, other = cluster.connect(0), cluster.connect(1)
+        db.execute("CREATE TABLE t (k INT)")
+        for statement in statements:
+            db.execute(statement)
+        assert outcome(other, TEMPORARY_SCHEMAS) == [(1,)]
+        node = cluster.nodes("query")[0]
+        cluster.signal(node, signal.SIGSTOP)
+        until(lambda: outcome(other, TEMPORARY_SCHEMAS) == [(0,)], 180, "the end of the temporary schema")
+        cluster.signal(node, signal.SIGCONT)
+        until(lambda: outcome(db, "SELECT * FROM public.t") == [], what="the node's return")
+        return [outcome(db, statement) for statement in later]
+
+
+@case
+def a_connection_goes_on_if_it_had_no_temporary_table_left():
+    """A-523"""
+    later = "SELECT * FROM t", "BEGIN; CREATE TEMP TABLE n (k INT); ROLLBACK", "SELECT * FROM t", "CREATE TEMP TABLE n (k INT)", "SELECT * FROM n"
+    got = after_a_pause(["BEGIN; CREATE TEMP TABLE n (k INT) ON COMMIT DROP; COMMIT"], *later)
+    assert got[::2] == [[], [], []], f"it gave {got}"
+
+
+@case
+def a_connection_goes_on_if_it_had_no_temporary_table_left_control():
+    got = after_a_pause(["CREATE TEMP TABLE t (k INT)", "CREATE TEMP TABLE n (k INT)", "DROP TABLE n"], "SELECT * FROM t")
+    assert got == ["55000"], f"the name of a lost table gave {got}"
