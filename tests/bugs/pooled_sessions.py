@@ -4,7 +4,7 @@ import signal
 
 from harness import Cluster, case, outcome, until
 
-TEMPORARY_SCHEMAS = "SELECT count(*) FROM silt.schemas WHERE name ~ '^pg_temp'"
+WITNESSES = "SELECT count(*) FROM silt.tables WHERE name = 'witness'"
 
 
 def after_a_pause(statements, *later):
@@ -13,11 +13,14 @@ def after_a_pause(statements, *later):
         db.execute("CREATE TABLE t (k INT)")
         for statement in statements:
             db.execute(statement)
-        assert outcome(other, TEMPORARY_SCHEMAS) == [(1,)]
+        # No list shows an empty temporary schema, but all of a node's are dropped together.
+        (witness := cluster.connect(0)).execute("CREATE TEMP TABLE witness (k INT)")
+        assert outcome(other, WITNESSES) == [(1,)]
         node = cluster.nodes("query")[0]
         cluster.signal(node, signal.SIGSTOP)
-        until(lambda: outcome(other, TEMPORARY_SCHEMAS) == [(0,)], 180, "the end of the temporary schema")
+        until(lambda: outcome(other, WITNESSES) == [(0,)], 180, "the end of the temporary schema")
         cluster.signal(node, signal.SIGCONT)
+        until(lambda: outcome(witness, "SELECT * FROM witness") == "55000", what="the witness's error")
         until(lambda: outcome(db, "SELECT * FROM public.t") == [], what="the node's return")
         return [outcome(db, statement) for statement in later]
 

@@ -165,11 +165,16 @@ impl PastStatement<'_> {
                 self.check_cloneable(table).await?;
                 let snapshot = self.workspace.snapshot().await?;
                 self.workspace.note_read(table, &snapshot)?;
+                let known_as = snapshot.catalog().tables.get(&table.id).map_or(&table.name, |it| &it.name).clone();
                 drop(snapshot);
                 let (held, kept) = self.hold().await?;
                 let origin = self.read(kept.checkpoint, Some(held)).await?;
-                let table = origin.catalog().tables.get(&table.id).ok_or_else(|| no_such_relation(of))?.clone();
-                (origin, table, None)
+                // The statement reads at that checkpoint, and by then the name may have gone to another table.
+                let named = origin.catalog().table_named(&known_as).ok_or_else(|| no_such_relation(of))?.clone();
+                if named.id != table.id && !self.workspace.is_lone() {
+                    return Err(Error::retry(format!("{known_as} was replaced meanwhile; nothing was written")));
+                }
+                (origin, named, None)
             }
         };
         self.now = self.workspace.refresh().await?;
