@@ -7,6 +7,7 @@
 
 pub mod batch_rows;
 pub mod cancel;
+pub mod catalog_types;
 pub mod error;
 pub mod functions;
 pub mod lexical;

@@ -45,8 +45,8 @@ pub use self::source::{Cell, RowSource, SuppliedTable, SystemRow};
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
 pub(crate) use self::view_columns::ViewColumns;
 use crate::request::{Query, QueryDescription};
-use silt_sql::types::listed as types;
-pub(crate) use silt_sql::types::listed::{OID_ALIASES, SystemType};
+use silt_sql::catalog_types as types;
+pub(crate) use silt_sql::catalog_types::{OID_ALIASES, SystemType};
 
 /// Asks a node for its settings. The list is empty if the node does not answer soon.
 pub type FetchSettings = Box<dyn Fn(&Member) -> BoxFuture<'static, Vec<ReportedSetting>> + Send + Sync>;

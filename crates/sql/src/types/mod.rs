@@ -8,7 +8,6 @@ pub mod convert;
 pub mod declared;
 pub mod input;
 pub mod interval;
-pub mod listed;
 mod numeric_casts;
 pub mod output;
 mod parameter;
