@@ -95,6 +95,10 @@ impl HashRange {
         self.first <= other.first && other.last <= self.last
     }
 
+    pub fn overlaps(self, other: Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
     /// Divides the range into `count` nearly equal ones, in order.
     pub fn divide(self, count: u32) -> Vec<Self> {
         let width = u128::from(self.last.0 - self.first.0) + 1;

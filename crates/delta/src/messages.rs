@@ -288,6 +288,8 @@ pub(crate) struct AwaitIndexes {
     pub tablet: TabletId,
     pub job: JobId,
     pub files: Vec<Arc<silt_core::catalog::File>>,
+    /// Whether their indexes are larger than those that they replace.
+    pub is_growth: bool,
 }
 
 impl Request for AwaitIndexes {

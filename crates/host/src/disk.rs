@@ -69,7 +69,7 @@ pub fn spill_capacity_bytes(folder: &Path) -> Option<u64> {
     Some(size_bytes - headroom_bytes(size_bytes))
 }
 
-fn headroom_bytes(size_bytes: u64) -> u64 {
+pub fn headroom_bytes(size_bytes: u64) -> u64 {
     HEADROOM_BYTES.min(size_bytes / 10)
 }
 
@@ -92,6 +92,11 @@ pub trait Disk: Send + Sync {
     /// In order.
     fn list(&self) -> Result<Vec<String>>;
     fn sync_names(&self) -> Result<()>;
+
+    /// How much more it can take, with its headroom. `None` if it knows of no limit.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
 
     fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
         self.open(name)?.map(|file| file.read_at(0, file.size_bytes()? as usize)).transpose()
@@ -187,6 +192,10 @@ impl Disk for Folder {
 
     fn sync_names(&self) -> Result<()> {
         fs::File::open(&self.0)?.sync_all()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        size_and_free_bytes(fs::File::open(&self.0).ok()?).map(|(_, free_bytes)| free_bytes)
     }
 }
 

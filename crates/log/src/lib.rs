@@ -41,7 +41,7 @@ pub use self::maintenance::{
 pub use self::node::{LogNode, check_store_features, count_restores, epoch_of, put_origin, read_origin};
 pub use self::record::{Feed, FilteredFeed, Record, Step};
 pub use self::report::{
-    CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, MirrorProgress, Progress, Report, Reports,
+    CacheReport, DeltaReport, DeltaUse, DiskReport, LoadPhase, LoadProgress, MirrorProgress, Progress, Report, Reports,
     TabletBacklog,
 };
 pub use self::settings::LogSettings;

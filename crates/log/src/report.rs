@@ -33,6 +33,8 @@ pub struct Report {
     pub backlogs: Vec<TabletBacklog>,
     /// From a delta node: the store has not answered it for some seconds.
     pub lacks_store: bool,
+    /// From a delta node, always.
+    pub disk: Option<DiskReport>,
     /// From a query node, always.
     pub cache: Option<CacheReport>,
 }
@@ -53,6 +55,7 @@ impl Report {
             progress: None,
             backlogs: Vec::new(),
             lacks_store: false,
+            disk: None,
             cache: None,
         }
     }
@@ -108,6 +111,15 @@ impl DeltaUse {
             budgets(saved) != budgets(self) || (saved.applied < checkpoint_lsn && checkpoint_lsn <= self.applied)
         })
     }
+}
+
+/// What the scheduler must know of a delta node's disk, so as to give it only tablets that fit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// How many bytes of key indexes it could hold, with those that it has.
+    pub index_room_bytes: u64,
+    /// Whether it is refusing some key index now.
+    pub is_refusing: bool,
 }
 
 /// What one replica of a tablet has yet to apply. A batch counts whole for each tablet that it concerns.

@@ -33,6 +33,11 @@ pub struct Tablet {
 }
 
 impl Tablet {
+    /// What its files' key indexes take on the disk of each replica.
+    pub fn index_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.index.size_bytes).sum()
+    }
+
     /// The LSN at which its last finished fold began. Every live row written after that is in a chunk.
     pub fn last_fold(&self) -> Lsn {
         self.folded_through.max(self.last_step.unwrap_or(Lsn::ZERO))

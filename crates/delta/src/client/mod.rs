@@ -218,7 +218,10 @@ impl DeltaClient {
         output: &JobOutput,
         timeout: Duration,
     ) -> Result<bool> {
-        let request = AwaitIndexes { tablet: job.tablet, job: job.id, files: output.files.clone() };
+        let inputs = job.files.iter().filter_map(|id| catalog.tablets.get(&job.tablet)?.files.get(id));
+        let freed_bytes: u64 = inputs.map(|file| file.index.size_bytes).sum();
+        let is_growth = output.files.iter().map(|file| file.index.size_bytes).sum::<u64>() > freed_bytes;
+        let request = AwaitIndexes { tablet: job.tablet, job: job.id, files: output.files.clone(), is_growth };
         let names = catalog.tablets.get(&job.tablet).into_iter().flat_map(|tablet| &tablet.replicas);
         let up = names.filter_map(|name| catalog.members.get(name)).filter(|member| member.state == MemberState::Up);
         let (up, rpc) = (up.collect_vec(), &self.replicas.host.rpc);
@@ -226,7 +229,7 @@ impl DeltaClient {
         let refusal = up.iter().zip(&replies).find_map(|(member, reply)| {
             let Err(CallError::Refused(error)) = reply else { return None };
             let is_full = error.kind == ErrorKind::Invalid(SqlState::DISK_FULL);
-            let remedy = "give the delta nodes larger disks, add some, or drop a large table";
+            let remedy = "give the delta nodes larger disks, add some, delete rows, or drop a large table";
             is_full.then(|| Error::retry(format!("{} has no room for more key indexes: {remedy}", member.name)))
         });
         let Some(refusal) = refusal else { return Ok(replies.iter().all(Result::is_ok)) };

@@ -36,7 +36,7 @@ impl DispatcherScope {
     }
 
     fn holds(&self, node: &DeltaState, tablet: &catalog::Tablet) -> bool {
-        let overlaps = |range: &HashRange| range.first <= tablet.hashes.last && tablet.hashes.first <= range.last;
+        let overlaps = |range: &HashRange| range.overlaps(tablet.hashes);
         match self {
             Self::Placed => tablet.replicas.contains(&node.name),
             Self::Ranges(ranges) => ranges.get(&tablet.table).is_some_and(|ranges| ranges.iter().any(overlaps)),

@@ -19,7 +19,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use silt_core::{Error, Lsn, Result, TableId, TabletId};
+use silt_core::{Error, Lsn, Result};
 use tokio::time::sleep;
 
 use super::{DeltaState, DeltaStatus, LogFeed, Purpose};
@@ -172,22 +172,6 @@ impl DeltaState {
                 return Err(Error::retry("there is no room to spill, and a later checkpoint may need less"));
             }
             self.pause().await;
-        }
-        Ok(())
-    }
-
-    /// Fails if a tablet should wait no longer for a key index: the disk is refusing some, and its table has since been dropped or
-    /// truncated. Its last rows can still be [replayed](super::departures) by any node that has room.
-    pub(super) fn check_worth_waiting(&self, log: &impl LogFeed, table: TableId, tablet: TabletId) -> Result<()> {
-        let catalog = log.catalog();
-        let mut present = catalog.tables.get(&table).into_iter().flat_map(|table| catalog.tablets_of(table));
-        // One that has been split off may be its heir.
-        let is_gone = tablet < catalog.next.tablet && present.all(|it| it.id != tablet && it.parent.is_none());
-        if is_gone && self.indexes.is_disk_refusing() {
-            return Err(Error::retry(format!(
-                "{} has no room on its disk for the key indexes of a table that is gone",
-                self.name
-            )));
         }
         Ok(())
     }

@@ -63,6 +63,9 @@ struct IndexContext {
     received_bytes: Arc<AtomicU64>,
     /// Counts the downloads whose last attempt the disk refused.
     refused: ByteBudget,
+    refusals: AtomicU64,
+    /// The size of those that are whole on the disk.
+    stored: ByteBudget,
     /// The objects that the log no longer referred to when the last rebuild began.
     retired: Mutex<imbl::Vector<Retired>>,
     /// Making an index again takes about the memory of a job, so one is made at a time.
@@ -140,6 +143,8 @@ impl Indexes {
             next_serial: AtomicU64::new(0),
             received_bytes: Arc::default(),
             refused: ByteBudget::default(),
+            refusals: AtomicU64::new(0),
+            stored: ByteBudget::default(),
             retired: Mutex::default(),
             reindexing: Semaphore::new(1),
         };
@@ -273,6 +278,15 @@ impl Indexes {
         self.shared.refused.used_bytes() > 0
     }
 
+    /// How often it has refused one since the node started.
+    pub fn refusals(&self) -> u64 {
+        self.shared.refusals.load(Ordering::Relaxed)
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.shared.stored.used_bytes()
+    }
+
     pub fn cached_bytes(&self) -> u64 {
         self.shared.room.used_bytes()
     }
@@ -325,7 +339,9 @@ impl LocalCopy {
                 }
                 attempt => attempt,
             };
-            _refusal = matches!(attempt, Err(DownloadFailure::Disk(_))).then(|| self.shared.refused.reserve(1));
+            let is_refused = matches!(attempt, Err(DownloadFailure::Disk(_)));
+            _refusal = is_refused.then(|| self.shared.refused.reserve(1));
+            self.shared.refusals.fetch_add(is_refused.into(), Ordering::Relaxed);
             match attempt.map_err(DownloadFailure::into_error) {
                 Err(error) if error.kind != ErrorKind::Corrupt => {
                     tracing::warn!(object = %self.index.object, %error, "cannot fetch an index yet");
@@ -385,8 +401,13 @@ impl LocalCopy {
     fn open(&self, file: Arc<dyn disk::DiskFile>, index: &KeyIndex) -> Result<IndexReader> {
         let serial = self.shared.next_serial.fetch_add(1, Ordering::Relaxed);
         self.shared.open_files.insert(serial, file);
-        let source =
-            OnDisk { shared: self.shared.clone(), serial, name: self.name.clone(), damaged: self.damaged.clone() };
+        let source = OnDisk {
+            shared: self.shared.clone(),
+            serial,
+            name: self.name.clone(),
+            damaged: self.damaged.clone(),
+            _stored: self.shared.stored.reserve(index.size_bytes),
+        };
         if let Some(digest) = index.digest
             && digest != KeyIndex::digest_of(index.size_bytes, |bytes| source.read(bytes))?
         {
@@ -402,6 +423,7 @@ struct OnDisk {
     serial: u64,
     name: String,
     damaged: Arc<AtomicBool>,
+    _stored: Reservation,
 }
 
 impl OnDisk {

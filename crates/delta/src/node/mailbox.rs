@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use silt_core::catalog::{File, Job};
+use silt_core::catalog::{File, Job, Tablet};
 use silt_core::change::Batch;
 use silt_core::{Error, ErrorKind, HashRange, JobId, Lsn, Result, Schema, TableId, TabletId, UnixMillis};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -111,6 +111,7 @@ pub enum Purpose {
 pub struct Mailbox {
     pub id: TabletId,
     pub table: TableId,
+    pub hashes: HashRange,
     pub purpose: Purpose,
     pub serial: u64,
     this: Weak<Mailbox>,
@@ -162,8 +163,7 @@ pub enum Stop {
 
 impl Mailbox {
     pub fn new(
-        id: TabletId,
-        table: TableId,
+        entry: &Tablet,
         tablet: Option<DeltaTablet>,
         purpose: Purpose,
         dirty: Arc<DirtySet>,
@@ -183,8 +183,9 @@ impl Mailbox {
             is_dirty: false,
         };
         let mailbox = Arc::new_cyclic(|this| Self {
-            id,
-            table,
+            id: entry.id,
+            table: entry.table,
+            hashes: entry.hashes,
             purpose,
             serial: dirty.new_serial(),
             this: this.clone(),
@@ -395,6 +396,11 @@ impl Mailbox {
             change(tablet);
         }
         self.mark_dirty();
+    }
+
+    /// As [`DeltaTablet::forget_indexes`]. It blocks.
+    pub fn forget_indexes(&self) {
+        self.tablet.write().iter_mut().for_each(DeltaTablet::forget_indexes);
     }
 
     /// It blocks, for as long as one span of work may take.

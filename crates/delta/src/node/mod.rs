@@ -15,6 +15,7 @@ mod bitmaps;
 mod catch_up;
 mod damage;
 mod departures;
+mod disk_room;
 mod dispatcher;
 mod health;
 mod indexes;
@@ -51,6 +52,7 @@ use silt_part::Vector;
 use silt_store::Store;
 
 use self::departures::Departures;
+use self::disk_room::Waiter;
 use self::health::DeltaHealth;
 use self::indexes::Indexes;
 use self::mailbox::{DirtySet, Mailbox, Purpose};
@@ -146,7 +148,7 @@ impl DeltaNode {
                 biased;
                 never = log.keep_reporting(|| node.report(&member)) => never,
                 never = health::run(&node, &log) => never,
-                never = node.workers.run(&node.host.cores, |it| node.check_worth_waiting(&log, it.table, it.id)) => never,
+                never = node.workers.run(&node.host.cores, |it| node.check_worth_waiting(&log, &Waiter::applying(it))) => never,
                 never = rehydrations::run(&node, &log) => never,
                 never = departures::run(&node, &log) => never,
                 never = catch_up::find_end(&node, &log) => never,
@@ -236,6 +238,8 @@ pub(crate) struct DeltaState {
     status: Mutex<DeltaStatus>,
     health: watch::Sender<DeltaHealth>,
     disk_calls: Arc<DiskCalls>,
+    /// As [last measured](Self::measure_index_room).
+    index_room_bytes: AtomicU64,
     is_retiring: AtomicBool,
     lacks_store: watch::Sender<bool>,
 }
@@ -318,6 +322,7 @@ impl DeltaState {
             status: Mutex::new(DeltaStatus { is_up: false, is_in_step: false, cannot_spill: false, report }),
             health: watch::Sender::new(DeltaHealth::Working(Lsn::ZERO)),
             disk_calls,
+            index_room_bytes: AtomicU64::new(0),
             tries_asked: AtomicU64::new(0),
             is_retiring: AtomicBool::new(false),
             lacks_store: watch::Sender::new(false),
@@ -348,6 +353,7 @@ impl DeltaState {
             delta: has_figures.then_some(report),
             backlogs: self.workers.backlogs.report(),
             lacks_store: *self.lacks_store.borrow(),
+            disk: Some(self.disk_report()),
             ..Report::new(Member { state, ..member.clone() })
         }
     }
@@ -362,7 +368,7 @@ impl DeltaState {
 
     /// Without a tablet, the mailbox waits for its parent's split to bring one.
     pub fn new_mailbox(&self, entry: &catalog::Tablet, tablet: Option<DeltaTablet>, purpose: Purpose) -> Arc<Mailbox> {
-        Mailbox::new(entry.id, entry.table, tablet, purpose, self.dirty.clone(), self.resident_chunks.clone())
+        Mailbox::new(entry, tablet, purpose, self.dirty.clone(), self.resident_chunks.clone())
     }
 
     /// Waits until these tablets have applied `at`.

@@ -20,6 +20,7 @@ use silt_part::DeleteBitmap;
 use tokio::time::timeout;
 
 use super::bitmaps::BitmapDownload;
+use super::disk_room::Waiter;
 use super::indexes::Download;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::checkpoint::spans::PackSpan;
@@ -64,7 +65,7 @@ pub async fn restore(
         .map(|(tablet, file)| (tablet, Ok(node.indexes.want_for(file, &state.catalog.tables[&tablet.table].schema))));
     let mut downloads = downloads.collect_vec();
     let mut published = published(node, &files).await?.into_iter();
-    until_downloaded(node, log, &mut downloads).await;
+    until_downloaded(node, log, &mut downloads, |tablet| Waiter::restoring(tablet, purpose, checkpoint.lsn)).await;
     let mut opened = BTreeMap::new();
     let owners = held.iter().flat_map(|tablet| tablet.files.values().map(|_| &tablets[&tablet.id])).collect_vec();
     for ((file, (_, download)), stored) in files.iter().zip(downloads).zip(owners) {
@@ -121,13 +122,14 @@ async fn until_downloaded(
     node: &DeltaState,
     log: &impl LogFeed,
     downloads: &mut [(&catalog::Tablet, Result<Arc<Download>>)],
+    waiter: impl Fn(&catalog::Tablet) -> Waiter,
 ) {
     for next in 0..downloads.len() {
         while let Ok(download) = downloads[next].1.clone()
             && timeout(DOWNLOAD_CHECK_INTERVAL, download.finished()).await.is_err()
         {
             for (tablet, download) in downloads.iter_mut().filter(|_| node.indexes.is_disk_refusing()) {
-                if let Err(error) = node.check_worth_waiting(log, tablet.table, tablet.id) {
+                if let Err(error) = node.check_worth_waiting(log, &waiter(tablet)) {
                     *download = Err(error);
                 }
             }

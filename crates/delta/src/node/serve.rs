@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silt_core::{JobId, Lsn, Result, TabletId};
+use silt_core::error::SqlState;
+use silt_core::{Error, JobId, Lsn, Result, TabletId};
 use silt_host::grpc::{caller, keep_until_sent};
 use silt_host::rpc::Routes;
 use tokio::time::Instant;
@@ -141,10 +142,18 @@ async fn pack(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<Stored
     node.while_store_answers(pack_writer::write(node.clone(), ask)).await
 }
 
-async fn await_indexes(node: Arc<DeltaState>, AwaitIndexes { tablet, job, files }: AwaitIndexes) -> Result<()> {
+async fn await_indexes(
+    node: Arc<DeltaState>,
+    AwaitIndexes { tablet, job, files, is_growth }: AwaitIndexes,
+) -> Result<()> {
     let mut indexes = Vec::new();
     for download in Vec::from_iter(files.iter().map(|file| node.indexes.want(&file.index))) {
         indexes.push(node.while_store_answers(download.finished_or_set_back()).await?);
+    }
+    let shared = node.clone();
+    let is_overfull = move || shared.indexes.stored_bytes() > shared.measure_index_room();
+    if is_growth && node.host.cores.foreground(is_overfull).await {
+        return Err(Error::invalid(SqlState::DISK_FULL, "the rest of the node's disk is kept for compactions"));
     }
     let mailbox = node.served.borrow().mailboxes.get(&tablet).cloned();
     if let Some(mailbox) = mailbox {

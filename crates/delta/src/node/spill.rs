@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use silt_core::{Error, Result};
-use silt_host::{Disk, Host};
+use silt_host::{ByteBudget, Disk, Host, Reservation};
 use silt_part::Vector;
 
 use crate::tablet::{ChunkMemory, PageFile, SpilledColumns, VECTOR_OVERHEAD_BYTES};
@@ -21,6 +21,7 @@ const TYPICAL_COLUMN_BYTES: u64 = 1 << 20;
 pub struct Scratch {
     disk: Arc<dyn Disk>,
     next_id: AtomicU64,
+    stored: ByteBudget,
     /// Columns that were read back, by file and number. A partial update of a spilled row needs all of its chunk's.
     columns: Cache<(u64, usize), Vector, VectorBytes>,
 }
@@ -38,7 +39,16 @@ impl Scratch {
     pub fn new(host: &Host, cache_bytes: u64) -> Self {
         let columns =
             Cache::with_weighter((cache_bytes / TYPICAL_COLUMN_BYTES).max(1) as usize, cache_bytes, VectorBytes);
-        Self { disk: host.disk.clone(), next_id: AtomicU64::new(host.random.next_u64() >> 1), columns }
+        Self {
+            disk: host.disk.clone(),
+            next_id: AtomicU64::new(host.random.next_u64() >> 1),
+            stored: ByteBudget::default(),
+            columns,
+        }
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored.used_bytes()
     }
 
     pub fn remove_leftovers(&self) {
@@ -49,7 +59,7 @@ impl Scratch {
     /// The bytes must carry their own checksums.
     pub fn write(self: &Arc<Self>, bytes: &[u8]) -> Result<SpillFile> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let file = SpillFile { scratch: self.clone(), id, size_bytes: bytes.len() as u64 };
+        let file = SpillFile { scratch: self.clone(), id, stored: self.stored.reserve(bytes.len() as u64) };
         self.disk.create(&file.name())?.spill_at(0, bytes)?;
         metrics::counter!("silt_delta_spilled_bytes_total").increment(bytes.len() as u64);
         Ok(file)
@@ -127,12 +137,12 @@ impl ChunkMemory for ResidentChunks {
 pub struct SpillFile {
     scratch: Arc<Scratch>,
     id: u64,
-    size_bytes: u64,
+    stored: Reservation,
 }
 
 impl SpillFile {
     pub fn read_all(&self) -> Result<Vec<u8>> {
-        self.read(0..self.size_bytes)
+        self.read(0..self.stored.bytes())
     }
 
     fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
@@ -175,7 +185,9 @@ impl SpilledChunk {
         let offsets = self.file.read(at..at + 2 * OFFSET_BYTES as u64)?;
         match Vec::from_iter(offsets.as_chunks().0.iter().map(|&offset| u64::from_le_bytes(offset)))[..] {
             // Wrong offsets that pass this fail the vector's checksum.
-            [start, end] if start <= end && end <= self.file.size_bytes => Vector::decode(&self.file.read(start..end)?),
+            [start, end] if start <= end && end <= self.file.stored.bytes() => {
+                Vector::decode(&self.file.read(start..end)?)
+            }
             _ => Err(Error::corrupt(format!("{} has damaged offsets", self.file.name()))),
         }
     }
@@ -205,7 +217,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let disk = Arc::new(Folder::open(folder.path()).unwrap());
         folder.close().unwrap();
-        let scratch = Scratch { disk, next_id: AtomicU64::new(0), columns: Cache::with_weighter(1, 1, VectorBytes) };
+        let scratch = Scratch {
+            disk,
+            next_id: AtomicU64::new(0),
+            stored: ByteBudget::default(),
+            columns: Cache::with_weighter(1, 1, VectorBytes),
+        };
         let memory = ResidentChunks::new(Arc::new(scratch), 0);
         let run = [Vector::from_datums(Class::Int, (0..1000).map(Datum::Int))];
         let run_bytes = run[0].size_bytes() as u64;

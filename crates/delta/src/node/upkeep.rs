@@ -31,6 +31,7 @@ pub async fn run(node: &Arc<DeltaState>) -> Infallible {
 }
 
 fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
+    node.measure_index_room();
     let resident_bytes = node.resident_chunks.size_bytes();
     // `applied` is read before the bytes are counted, so that they cover at least that LSN. Every mailbox that still
     // has events up to `through` is in the dirty set.
@@ -120,8 +121,14 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
 fn tidy(node: &DeltaState, mailbox: &Arc<Mailbox>, horizon: Lsn, accounts: &mut Accounts) -> Option<TabletUsage> {
     let is_following = mailbox.purpose == Purpose::Following;
     let last_checkpoint = node.served.borrow().last_checkpoint;
-    let horizon = mailbox.own_horizon(horizon, last_checkpoint);
-    let Some(usage) = mailbox.tidy(if is_following { horizon } else { Lsn::ZERO }).filter(|_| !mailbox.has_failed())
+    let own_horizon = mailbox.own_horizon(horizon, last_checkpoint);
+    let only_awaits_saving = is_following && own_horizon < horizon && mailbox.pending() == Ok(None);
+    if mailbox.has_failed() || (only_awaits_saving && node.indexes.is_disk_refusing()) {
+        mailbox.forget_indexes();
+        node.indexes.note_change();
+    }
+    let Some(usage) =
+        mailbox.tidy(if is_following { own_horizon } else { Lsn::ZERO }).filter(|_| !mailbox.has_failed())
     else {
         node.may_lack_tablets.fetch_or(mailbox.has_failed(), Ordering::Relaxed);
         node.served.send_if_modified(|served| {

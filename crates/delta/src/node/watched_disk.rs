@@ -70,6 +70,10 @@ impl Disk for Watched<dyn Disk> {
     fn sync_names(&self) -> Result<()> {
         self.call(|disk| disk.sync_names())
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.call(|disk| disk.free_bytes())
+    }
 }
 
 impl DiskFile for Watched<dyn DiskFile> {

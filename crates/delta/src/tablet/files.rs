@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use silt_core::catalog::File;
-use silt_core::{FileId, HashRange, JobId, Lsn, Position, Result};
+use silt_core::{Error, FileId, HashRange, JobId, Lsn, Position, Result};
 use silt_part::index::{Entry, IndexReader, Key, head};
 
 use super::partition::Partition;
@@ -18,7 +18,7 @@ const SETTLED: usize = usize::MAX;
 #[derive(Clone)]
 pub struct BaseFile {
     pub file: Arc<File>,
-    pub index: Arc<IndexReader>,
+    index: Option<Arc<IndexReader>>,
     pub life: Lifetime,
     pub tombstones: Tombstones,
     /// How many of its tombstones a bitmap in the store covers.
@@ -35,7 +35,16 @@ impl BaseFile {
     pub fn new(file: Arc<File>, index: Arc<IndexReader>, born: Lsn, tombstones: Tombstones) -> Self {
         let published = VersionedCount::new(tombstones.count());
         let heads = (head(&file.index.first_key), head(&file.index.last_key));
+        let index = Some(index);
         Self { hashes: file.hashes, file, index, life: Lifetime::from(born), tombstones, published, job: None, heads }
+    }
+
+    pub fn index(&self) -> Result<&IndexReader> {
+        self.index.as_deref().ok_or_else(|| Error::retry("this copy of the tablet has let go of its key indexes"))
+    }
+
+    pub fn forget_index(&mut self) {
+        self.index = None;
     }
 }
 
@@ -107,7 +116,7 @@ impl SoughtKeys<'_> {
             return Ok(());
         }
         found.clear();
-        base.index.get_all(spanned, found).map_err(|error| error.context(&base.file.index.object))?;
+        base.index()?.get_all(spanned, found).map_err(|error| error.context(&base.file.index.object))?;
         let is_dead = base.tombstones.dead_at(at);
         let mut first_settled = sought.len();
         for &(place, entry) in &*found {

@@ -155,6 +155,11 @@ impl DeltaTablet {
         drop(self.take_keys());
     }
 
+    /// Lets go of its files' key indexes. It can still be saved, but whatever needs one of them fails.
+    pub fn forget_indexes(&mut self) {
+        self.files.values_mut().for_each(BaseFile::forget_index);
+    }
+
     /// Ends its life here: it was dropped, truncated, split or placed elsewhere. Older snapshots are still served.
     pub fn retire(&mut self, lsn: Lsn) {
         self.seal_open_chunks();

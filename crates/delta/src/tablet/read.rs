@@ -113,7 +113,7 @@ impl DeltaTablet {
                 Ok(Found::Ready(Fetched::Tombstones(positions.to_vec())))
             }
             Want::PageDirectory { file, block } => {
-                let directory = self.files.get(file).ok_or_else(absent)?.index.page_directory(*block)?;
+                let directory = self.files.get(file).ok_or_else(absent)?.index()?.page_directory(*block)?;
                 Ok(Found::Ready(Fetched::PageDirectory(directory)))
             }
         }

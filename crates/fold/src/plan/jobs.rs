@@ -155,13 +155,8 @@ impl JobPlanner<'_> {
         }
         let open = self.running.iter().filter(|order| order.plan.tablet == tablet.id).collect_vec();
         let schema = &self.catalog.tables[&tablet.table].schema;
-        let files = tablet.files.values().map(|file| {
-            Candidate::new(
-                file,
-                plan_stats.dead.get(&file.id).map_or(0, |&dead| dead).max(file.published_dead()),
-                schema,
-            )
-        });
+        let dead_in = |file: &File| plan_stats.dead.get(&file.id).map_or(0, |&dead| dead).max(file.published_dead());
+        let files = tablet.files.values().map(|file| Candidate::new(file, dead_in(file), schema));
         let mut free = files.collect_vec();
         let base_bytes = free.iter().map(Candidate::live_bytes).sum();
         free.retain(|file| !open.iter().any(|order| order.plan.files.contains(&file.id)));
@@ -187,8 +182,11 @@ impl JobPlanner<'_> {
         let fits_one_file =
             base_bytes <= file_bytes / 2 && free.iter().all(|file| file.is_small(file_bytes, self.settings));
         let is_held = plan_stats.is_awaited || open.iter().any(|order| order.reason == Reason::Checkpoint);
-        if !is_held && plan_stats.compactions != LastOutcome::BackingOff {
-            let (reason, files) = if let Some(next_job) = plan_stats.purge_before {
+        // Folds that fail may lack the room on disk that only a compaction can make.
+        if (!is_held || plan_stats.folds == LastOutcome::BackingOff)
+            && plan_stats.compactions != LastOutcome::BackingOff
+        {
+            let (reason, mut files) = if let Some(next_job) = plan_stats.purge_before {
                 let is_purged = |file: &Candidate<'_>| may_hold_erased(&tablet.files[&file.id], next_job);
                 (Reason::Vacuum, compaction::one_job(free.into_iter().filter(is_purged), file_bytes / 4, self.settings))
             } else if tablet.split.is_some() {
@@ -201,6 +199,15 @@ impl JobPlanner<'_> {
             } else {
                 (Reason::Upkeep, compaction::choose(&free, file_bytes, self.settings))
             };
+            let is_mostly_dead = |id: &FileId| {
+                let file = &tablet.files[id];
+                f64::from(dead_in(file))
+                    >= self.settings.max_dead_ratio * (f64::from(file.rows) + f64::from(file.index.markers))
+            };
+            // The output of one file is likelier to fit.
+            if plan_stats.compactions == LastOutcome::Failed && files.first().is_some_and(is_mostly_dead) {
+                files.truncate(1);
+            }
             // A small file whose rows are dying fast would be rewritten every few seconds. Waiting lets them die.
             let can_wait = |order: &JobOrder| {
                 reason == Reason::Upkeep && plan_stats.just_compacted && order.input_bytes < file_bytes

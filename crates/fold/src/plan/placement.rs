@@ -9,7 +9,9 @@
 //! Nothing is remembered between the steps. A list that is too long *is* a move in progress, for any scheduler to
 //! finish. The replica that is to go is put first in it. [`balance`](super::balance) says which moves are worth making.
 //!
-//! A move waits until the new node has [room for the tablet's keys](super::key_room).
+//! A move waits until the new node has [room for the tablet's keys](super::key_room) in memory, and for its key indexes
+//! on disk. A tablet would rather have one replica than stop a node that serves others. If the disk refuses them all the same, the move is
+//! taken back.
 //!
 //! Zones come before balance: a tablet's replicas are in one zone only while no node of another is up.
 
@@ -24,6 +26,8 @@ use super::key_room::{KeyMemory, KeyRoom, TabletKeys};
 use crate::FoldSettings;
 
 pub const REPLICAS: usize = 2;
+/// Moves leave the rest of a node's room for key indexes to folds.
+const MOST_FILLED_DISK_RATIO: f64 = 0.9;
 
 /// The delta nodes that tablets may stay on. Any other is draining or lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,6 +45,10 @@ pub struct TabletActivity {
     /// Those that must not be moved merely for balance.
     pub resting: BTreeSet<TabletId>,
     pub keys: KeyMemory,
+    /// How many bytes of key indexes each node's disk can hold. One that is not listed has no limit.
+    pub index_room_bytes: BTreeMap<NodeName, u64>,
+    /// The nodes whose disks are refusing key indexes.
+    pub overfull: BTreeSet<NodeName>,
 }
 
 /// New lists of replicas for the tablets that need them.
@@ -59,12 +67,24 @@ pub fn moves(
     tablets.sort_by(|(_, a), (_, b)| scale.overlap(*b, *b).total_cmp(&scale.overlap(*a, *a)));
 
     let keys = &activity.keys;
-    let empty = |node| NodeLoad { room: keys.nodes.get(node).copied(), ..NodeLoad::default() };
+    let empty = |node| NodeLoad {
+        room: keys.nodes.get(node).copied(),
+        spare_disk_bytes: activity
+            .index_room_bytes
+            .get(node)
+            .map_or(u64::MAX, |&room| (room as f64 * MOST_FILLED_DISK_RATIO) as u64),
+        ..NodeLoad::default()
+    };
     let mut loads =
         Loads { nodes: delta_nodes.up.iter().map(|node| (node, empty(node))).collect(), scale, catalog, keys };
     for &(tablet, weight) in &tablets {
-        for node in delta_nodes.keepers(tablet) {
-            loads.add(node, tablet, weight, !has_caught_up(tablet.id, node));
+        let keepers = delta_nodes.keepers(tablet);
+        for node in &tablet.replicas {
+            if keepers.contains(&node) {
+                loads.add(node, tablet, weight, !has_caught_up(tablet.id, node));
+            } else {
+                loads.take_disk(node, tablet);
+            }
         }
     }
     // Balance is judged only when the last moves have ended, and every node that is to stay can take its share.
@@ -76,7 +96,13 @@ pub fn moves(
     for (tablet, weight) in tablets {
         let keepers = delta_nodes.keepers(tablet);
         let is_ready = |node: &&NodeName| delta_nodes.up.contains(*node) && has_caught_up(tablet.id, node);
-        if keepers.len() < REPLICAS {
+        if let Some((newcomer, earlier)) = tablet.replicas.split_last()
+            && earlier.len() >= REPLICAS
+            && activity.overfull.contains(newcomer)
+            && !has_caught_up(tablet.id, newcomer)
+        {
+            moves.push((tablet.id, earlier.to_vec()));
+        } else if keepers.len() < REPLICAS {
             let Some(newcomer) = loads.newcomer(tablet, &keepers, weight, settings) else { continue };
             loads.add(newcomer, tablet, weight, true);
             let leavers = tablet.replicas.iter().filter(|node| !keepers.contains(node));
@@ -96,7 +122,7 @@ pub fn moves(
 
 impl DeltaNodes {
     /// The replicas that a tablet will have once its move, if any, has ended.
-    fn keepers<'a>(&self, tablet: &'a Tablet) -> Vec<&'a NodeName> {
+    pub fn keepers<'a>(&self, tablet: &'a Tablet) -> Vec<&'a NodeName> {
         let staying = tablet.replicas.iter().filter(|node| self.up.contains(*node) || self.expected.contains(*node));
         staying.tail(REPLICAS).collect()
     }
@@ -107,6 +133,7 @@ struct NodeLoad {
     weight: Weight,
     catching_up: usize,
     room: Option<KeyRoom>,
+    spare_disk_bytes: u64,
 }
 
 /// Of the nodes that are up, as they will be when every move has ended.
@@ -122,7 +149,14 @@ impl<'a> Loads<'a> {
         self.keys.tablets.get(&tablet.id).copied().unwrap_or_default()
     }
 
+    fn take_disk(&mut self, node: &NodeName, tablet: &Tablet) {
+        if let Some(load) = self.nodes.get_mut(node) {
+            load.spare_disk_bytes = load.spare_disk_bytes.saturating_sub(tablet.index_bytes());
+        }
+    }
+
     fn add(&mut self, node: &NodeName, tablet: &Tablet, weight: Weight, is_catching_up: bool) {
+        self.take_disk(node, tablet);
         let keys = self.keys_of(tablet);
         if let Some(load) = self.nodes.get_mut(node) {
             load.room.iter_mut().for_each(|room| room.add(keys, is_catching_up));
@@ -157,7 +191,11 @@ impl<'a> Loads<'a> {
     ) -> Option<&'a NodeName> {
         let candidates = self.ranked_for(weight).filter(|node| !tablet.replicas.contains(node));
         let (keys, pressure_ratio) = (self.keys_of(tablet), self.catalog.folding.then_some(settings.pressure_ratio));
-        let has_room = |node: &NodeName| self.nodes[node].room.is_none_or(|room| room.fits(keys, pressure_ratio));
+        let index_bytes = tablet.index_bytes();
+        let has_room = |node: &NodeName| {
+            let NodeLoad { room, spare_disk_bytes, .. } = self.nodes[node];
+            index_bytes <= spare_disk_bytes && room.is_none_or(|room| room.fits(keys, pressure_ratio))
+        };
         let lightest = candidates.min_by_key(|node| (self.shares_a_zone(node, staying), !has_room(node)))?;
         (has_room(lightest) && self.nodes[lightest].catching_up < settings.max_moves_per_node).then_some(lightest)
     }
@@ -380,6 +418,23 @@ mod tests {
         assert_eq!(delta_nodes.settle(), 0);
         delta_nodes.delta_nodes.up = nodes("b c");
         assert_eq!(delta_nodes.settle(), 6);
+    }
+
+    #[test]
+    fn a_lost_nodes_tablets_move_only_while_their_key_indexes_fit() {
+        let mut fleet = Weighted::new("b c", &[("a b", 10, 0); 6]);
+        fleet.activity.index_room_bytes.insert("c".into(), 40 << 30);
+        assert_eq!((fleet.settle(), fleet.gib()), (3, vec![60, 30]));
+    }
+
+    #[test]
+    fn a_move_is_taken_back_if_the_disk_refuses_a_tablet_that_has_yet_to_arrive() {
+        let Weighted { catalog, delta_nodes, mut activity } = Weighted::new("b c", &[("a b c", 10, 0), ("b c", 10, 0)]);
+        activity.overfull = nodes("c");
+        for (has_arrived, replicas) in [(false, "a b"), (true, "b c")] {
+            let moves = moves(&catalog, &delta_nodes, &activity, |_, _| has_arrived, &FoldSettings::default());
+            assert_eq!(moves.into_iter().map(|(_, to)| to).collect_vec(), [nodes::<Vec<_>>(replicas)]);
+        }
     }
 
     /// No tablet rests here, so only the margin keeps them still.

@@ -1,6 +1,7 @@
 //! Moving tablets as delta nodes come and go, and as their loads drift apart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,6 +21,9 @@ const PROPOSALS_AT_ONCE: usize = 32;
 /// A node that is [stranded], or is of the cluster that this one was restored from, holds no rows. So it counts as lost this much sooner.
 const EMPTY_NODE_PATIENCE_DIVISOR: u32 = 6;
 
+/// A node whose disk has refused a key index is given no more for this long, whatever room it reports.
+const OVERFULL_REST: Duration = Duration::from_secs(30);
+
 /// When each tablet was first seen to have a replica to spare.
 type ReadySince = BTreeMap<TabletId, (Lsn, Instant)>;
 
@@ -32,6 +36,7 @@ struct Balancing<'a> {
     /// When each tablet last gained a replica, since the fleet has had these nodes.
     moved: BTreeMap<TabletId, Instant>,
     nodes: BTreeSet<NodeName>,
+    overfull_at: BTreeMap<NodeName, Instant>,
 }
 
 impl Balancing<'_> {
@@ -40,6 +45,7 @@ impl Balancing<'_> {
         catalog: &Catalog,
         fleet: &DeltaNodes,
         reports: &Reports,
+        overfull: BTreeSet<NodeName>,
         settings: &FoldSettings,
     ) -> TabletActivity {
         let nodes = BTreeSet::from_iter(fleet.up.union(&fleet.expected).cloned());
@@ -52,7 +58,16 @@ impl Balancing<'_> {
         } else {
             self.moved.keys().copied().collect()
         };
+        self.overfull_at.retain(|_, at| at.elapsed() < OVERFULL_REST);
+        self.overfull_at.extend(overfull.iter().map(|node| (node.clone(), Instant::now())));
+        let room_bytes = |node: &NodeName| {
+            let report =
+                reports.members.iter().find(|it| it.member.name == *node && !self.overfull_at.contains_key(node));
+            report.and_then(|it| it.disk).map_or(0, |disk| disk.index_room_bytes)
+        };
         TabletActivity {
+            index_room_bytes: fleet.up.iter().map(|node| (node.clone(), room_bytes(node))).collect(),
+            overfull,
             changes_per_second: self.traffic.changes_per_second(),
             resting,
             keys: self.key_sizes.memory(catalog, reports),
@@ -63,8 +78,15 @@ impl Balancing<'_> {
 pub(super) async fn run(context: &Context, traffic: &Traffic, key_sizes: &KeySizes) {
     let (mut down_since, mut ready_since, mut settled) = Default::default();
     let now = Instant::now();
-    let mut balancing =
-        Balancing { traffic, key_sizes, started: now, judged: now, moved: BTreeMap::new(), nodes: BTreeSet::new() };
+    let mut balancing = Balancing {
+        traffic,
+        key_sizes,
+        started: now,
+        judged: now,
+        moved: BTreeMap::new(),
+        nodes: BTreeSet::new(),
+        overfull_at: BTreeMap::new(),
+    };
     loop {
         sleep(context.settings.scheduler_interval).await;
         if let Err(error) = place(context, &mut down_since, &mut ready_since, &mut settled, &mut balancing).await {
@@ -98,9 +120,11 @@ async fn place(
 
     // Only a tablet with a replica to spare can lose one, so only those are asked about.
     let moving = catalog.tablets.values().filter(|tablet| tablet.replicas.len() > REPLICAS).collect_vec();
-    let asks = fleet.up.iter().map(async |node| {
+    let overfull = overfull(&log.reports().await?);
+    let asks = fleet.up.union(&overfull).filter(|node| catalog.members.contains_key(*node)).map(async |node| {
+        let wait = if overfull.contains(node) { settings.scheduler_interval } else { settings.index_timeout };
         let tablets = moving.iter().filter(|tablet| tablet.replicas.contains(node)).map(|tablet| tablet.id).collect();
-        let reached = delta.reached(&catalog.members[node], tablets, snapshot.lsn, settings.index_timeout).await;
+        let reached = delta.reached(&catalog.members[node], tablets, snapshot.lsn, wait).await;
         (node, reached.into_iter().collect())
     });
     let reached: BTreeMap<_, BTreeSet<_>> = join_all(asks.collect_vec()).await.into_iter().collect();
@@ -110,10 +134,21 @@ async fn place(
     };
 
     let reports = log.reports().await?;
-    let activity = balancing.activity(catalog, &fleet, &reports, settings);
+    let activity = balancing.activity(catalog, &fleet, &reports, overfull.clone(), settings);
     let (drops, mut moves): (Vec<_>, Vec<_>) = placement::moves(catalog, &fleet, &activity, has_caught_up, settings)
         .into_iter()
-        .partition(|(tablet, replicas)| replicas.len() < catalog.tablets[tablet].replicas.len());
+        .partition(|(tablet, replicas)| ends_a_move(&catalog.tablets[tablet].replicas, replicas, &overfull));
+    let placed = BTreeSet::from_iter(moves.iter().map(|(tablet, _)| *tablet));
+    let homeless = catalog
+        .tablets
+        .values()
+        .filter(|it| fleet.keepers(it).len() < REPLICAS.min(fleet.up.len()) && !placed.contains(&it.id));
+    if let (true, tablets @ 1..) = (moving.is_empty(), homeless.count()) {
+        tracing::warn!(
+            tablets,
+            "tablets cannot leave a lost or retiring delta node until another has the disk and memory"
+        );
+    }
     balancing.moved.extend(moves.iter().map(|(tablet, _)| (*tablet, Instant::now())));
     if moving.is_empty() && moves.is_empty() {
         *settled = Some((snapshot.clone(), fleet.clone()));
@@ -137,6 +172,17 @@ async fn place(
     let proposals =
         moves.into_iter().map(|(tablet, replicas)| log.propose(Maintenance::PlaceTablet { tablet, replicas }));
     stream::iter(proposals.collect_vec()).buffered(PROPOSALS_AT_ONCE).try_for_each(async |_| Ok(())).await
+}
+
+/// A move that is taken back loses its newcomer instead, which no snapshot needs.
+fn ends_a_move(before: &[NodeName], after: &[NodeName], overfull: &BTreeSet<NodeName>) -> bool {
+    let is_taken_back = matches!(before.strip_prefix(after), Some([newcomer]) if overfull.contains(newcomer));
+    after.len() < before.len() && !is_taken_back
+}
+
+fn overfull(reports: &Reports) -> BTreeSet<NodeName> {
+    let refusing = reports.members.iter().filter(|it| it.disk.is_some_and(|disk| disk.is_refusing));
+    refusing.map(|it| it.member.name.clone()).collect()
 }
 
 fn replicas(catalog: &Catalog, tablet: TabletId) -> Option<&[NodeName]> {
