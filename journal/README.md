@@ -493,7 +493,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [C-28: A reader waits ten seconds for a rollup that nobody asked for](bugs/c-28-waiting-for-an-unasked-rollup.md)
 - [A-355: One query of the past fills the delta nodes' disks](bugs/a-355-old-chunks-fill-the-disks.md)
 - [A-356: Queries of the past fill the disks with old key indexes](bugs/a-356-old-key-indexes-fill-the-disks.md)
-- [A-357: A dropped table whose key indexes no longer fit is not saved (open)](bugs/a-357-a-dropped-table-that-does-not-fit.md)
+- [A-357: A dropped table whose key indexes no longer fit is not saved](bugs/a-357-a-dropped-table-that-does-not-fit.md)
+- [K-200: Deleting most rows does not free full delta disks](bugs/k-200-deleting-rows-frees-no-disk.md)
 - [C-24: A run that wakes after `DROP SOURCE` leaves a slot or a publication](bugs/c-24-slot-left-after-drop-source.md)
 - [C-26: A copy starts over at any failure](bugs/c-26-a-copy-starts-over.md)
 - [I-1, A-258, A-261 and C-2: what Debezium's records do not tell](bugs/i-1-what-records-do-not-tell.md)

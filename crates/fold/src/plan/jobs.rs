@@ -155,8 +155,13 @@ impl JobPlanner<'_> {
         }
         let open = self.running.iter().filter(|order| order.plan.tablet == tablet.id).collect_vec();
         let schema = &self.catalog.tables[&tablet.table].schema;
-        let dead_in = |file: &File| plan_stats.dead.get(&file.id).map_or(0, |&dead| dead).max(file.published_dead());
-        let files = tablet.files.values().map(|file| Candidate::new(file, dead_in(file), schema));
+        let files = tablet.files.values().map(|file| {
+            Candidate::new(
+                file,
+                plan_stats.dead.get(&file.id).map_or(0, |&dead| dead).max(file.published_dead()),
+                schema,
+            )
+        });
         let mut free = files.collect_vec();
         let base_bytes = free.iter().map(Candidate::live_bytes).sum();
         free.retain(|file| !open.iter().any(|order| order.plan.files.contains(&file.id)));
@@ -182,11 +187,10 @@ impl JobPlanner<'_> {
         let fits_one_file =
             base_bytes <= file_bytes / 2 && free.iter().all(|file| file.is_small(file_bytes, self.settings));
         let is_held = plan_stats.is_awaited || open.iter().any(|order| order.reason == Reason::Checkpoint);
-        // Folds that fail may lack the room on disk that only a compaction can make.
-        if (!is_held || plan_stats.folds == LastOutcome::BackingOff)
-            && plan_stats.compactions != LastOutcome::BackingOff
-        {
-            let (reason, mut files) = if let Some(next_job) = plan_stats.purge_before {
+        if let Some(files) = self.to_make_room(plan_stats, &free, file_bytes) {
+            wanted.push(order(Reason::Upkeep, false, files));
+        } else if !is_held && plan_stats.compactions != LastOutcome::BackingOff {
+            let (reason, files) = if let Some(next_job) = plan_stats.purge_before {
                 let is_purged = |file: &Candidate<'_>| may_hold_erased(&tablet.files[&file.id], next_job);
                 (Reason::Vacuum, compaction::one_job(free.into_iter().filter(is_purged), file_bytes / 4, self.settings))
             } else if tablet.split.is_some() {
@@ -199,15 +203,6 @@ impl JobPlanner<'_> {
             } else {
                 (Reason::Upkeep, compaction::choose(&free, file_bytes, self.settings))
             };
-            let is_mostly_dead = |id: &FileId| {
-                let file = &tablet.files[id];
-                f64::from(dead_in(file))
-                    >= self.settings.max_dead_ratio * (f64::from(file.rows) + f64::from(file.index.markers))
-            };
-            // The output of one file is likelier to fit.
-            if plan_stats.compactions == LastOutcome::Failed && files.first().is_some_and(is_mostly_dead) {
-                files.truncate(1);
-            }
             // A small file whose rows are dying fast would be rewritten every few seconds. Waiting lets them die.
             let can_wait = |order: &JobOrder| {
                 reason == Reason::Upkeep && plan_stats.just_compacted && order.input_bytes < file_bytes
@@ -220,6 +215,25 @@ impl JobPlanner<'_> {
             }
         }
         wanted
+    }
+
+    /// Folds may be failing because the replicas' disks are full of key indexes. So between them, whoever waits, files that are mostly
+    /// dead are compacted.
+    fn to_make_room(&self, plan_stats: &PlanStats, free: &[Candidate<'_>], file_bytes: u64) -> Option<Vec<FileId>> {
+        if !self.catalog.folding || plan_stats.folds != LastOutcome::BackingOff {
+            return None;
+        }
+        let most_files = match plan_stats.compactions {
+            LastOutcome::Good => usize::MAX,
+            LastOutcome::Failed => 1,
+            LastOutcome::BackingOff => 0,
+        };
+        let mostly_dead = free
+            .iter()
+            .copied()
+            .filter(|file| file.dead_fraction > 0.0 && file.dead_fraction >= self.settings.max_dead_ratio);
+        let likeliest_to_fit = mostly_dead.sorted_by_key(Candidate::live_bytes).take(most_files);
+        Some(compaction::one_job(likeliest_to_fit, file_bytes, self.settings)).filter(|files| !files.is_empty())
     }
 
     fn reason_to_fold(
