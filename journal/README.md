@@ -495,6 +495,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-356: Queries of the past fill the disks with old key indexes](bugs/a-356-old-key-indexes-fill-the-disks.md)
 - [A-357: A dropped table whose key indexes no longer fit is not saved](bugs/a-357-a-dropped-table-that-does-not-fit.md)
 - [K-200: Deleting most rows does not free full delta disks](bugs/k-200-deleting-rows-frees-no-disk.md)
+- [K-201: A hung disk takes all of a delta node's threads, and folds wait for it](bugs/k-201-a-hung-disk-takes-every-thread.md)
 - [C-24: A run that wakes after `DROP SOURCE` leaves a slot or a publication](bugs/c-24-slot-left-after-drop-source.md)
 - [C-26: A copy starts over at any failure](bugs/c-26-a-copy-starts-over.md)
 - [I-1, A-258, A-261 and C-2: what Debezium's records do not tell](bugs/i-1-what-records-do-not-tell.md)

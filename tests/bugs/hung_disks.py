@@ -42,8 +42,9 @@ def reads_go_to_the_other_replica_when_a_delta_nodes_disk_hangs():
 
 @case
 def work_goes_on_while_a_hung_disk_has_all_of_a_delta_nodes_threads():
-    """K-201. More reads of spilled chunks come than the node has threads."""
-    with Cluster("--query-nodes", 1, "--set", "delta.chunk_memory_bytes=16KiB,log.bootstrap.rules.chunk_rows=512") as cluster:
+    """K-201. More reads of spilled chunks come than the node has threads. No timeout of a job's comes to the rescue."""
+    settings = "delta.chunk_memory_bytes=16KiB,log.bootstrap.rules.chunk_rows=512,fold.index_timeout=1h,fold.job_timeout=1h"
+    with Cluster("--query-nodes", 1, "--store", "emulator", "--calm", "--set", settings) as cluster:
         db, tables = cluster.connect(options="-c statement_timeout=45s"), [f"t{number}" for number in range(40)]
         db.execute("ALTER SYSTEM SET folding = off")
         for table in tables:
@@ -55,11 +56,8 @@ def work_goes_on_while_a_hung_disk_has_all_of_a_delta_nodes_threads():
 
         def use(table):
             with cluster.connect(options="-c statement_timeout=45s") as session:
-                began = time.time() # TMP
                 read = outcome(session, f"SELECT sum(length(s)) FROM {table}")
-                mid = time.time() # TMP
                 written = outcome(session, f"UPDATE {table} SET n = n + 1 WHERE k % 100 = 0")
-                print(f"TIME {mid-began:.1f} {time.time()-mid:.1f}", file=open("/work/run/log/times","a")) # TMP
                 return read, written
 
         with subprocess.Popen(["strace", "-f", "-o", "/dev/null", *hang, "-p", str(node["pid"])], stderr=subprocess.PIPE) as tracer:
@@ -69,9 +67,7 @@ def work_goes_on_while_a_hung_disk_has_all_of_a_delta_nodes_threads():
                     wrong = [got for got in pool.map(use, tables) if got != ([(1280000,)], "UPDATE 20")]
                 assert not wrong, f"reads and updates gave {wrong}"
                 for statement, tag in ("CHECKPOINT", "CHECKPOINT"), ("DROP TABLE t0", "DROP TABLE"), ("CREATE SNAPSHOT s", "CREATE SNAPSHOT"):
-                    began = time.time() # TMP
                     assert (got := outcome(db, statement)) == tag, f"{statement} gave {got}, and that node was {state()}"
-                    print(f"TIME {statement} {time.time()-began:.1f}", [ (t/'comm').read_text().strip() for t in Path(f"/proc/{node['pid']}/task").iterdir() if (t/'syscall').read_text().split()[0] in ('17','18')], file=open("/work/run/log/times","a")) # TMP
                 assert happens(lambda: state() != "up", 30), "it stays up"
             finally:
                 tracer.kill()

@@ -41,7 +41,13 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<Stats>);
     routes.on(node, answer::<GetChanges>);
     routes.on(node, reached);
-    routes.on(node, await_indexes);
+    routes.on(node, |node, request: AwaitIndexes| async move {
+        tokio::select! {
+            biased;
+            outcome = await_indexes(node.clone(), request) => outcome,
+            () = node.until_hopeless() => Err(Error::retry("the node's disk has failed")),
+        }
+    });
     routes.on(node, await_load);
     routes.on(node, |node, IsDiskRefusing| async move { Ok(node.indexes.is_disk_refusing()) });
     routes.on(node, pack);
