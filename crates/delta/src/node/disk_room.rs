@@ -15,7 +15,7 @@ use silt_log::DiskReport;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 
 /// A copy of a tablet that waits for a key index.
-pub struct Waiter {
+pub struct IndexWaiter {
     table: TableId,
     id: TabletId,
     hashes: HashRange,
@@ -23,7 +23,7 @@ pub struct Waiter {
     at: Lsn,
 }
 
-impl Waiter {
+impl IndexWaiter {
     pub fn restoring(tablet: &Tablet, purpose: Purpose, at: Lsn) -> Self {
         Self { table: tablet.table, id: tablet.id, hashes: tablet.hashes, purpose, at }
     }
@@ -57,7 +57,7 @@ impl DeltaState {
 
     /// Fails if the disk is refusing key indexes, and this copy is better given up. The last rows of a table that is gone can still be
     /// [replayed](super::departures).
-    pub(super) fn check_worth_waiting(&self, log: &impl LogFeed, waiter: &Waiter) -> Result<()> {
+    pub(super) fn check_worth_waiting(&self, log: &impl LogFeed, waiter: &IndexWaiter) -> Result<()> {
         let catalog = log.catalog();
         if !self.indexes.is_disk_refusing() || waiter.id >= catalog.next.tablet {
             return Ok(());

@@ -52,7 +52,7 @@ use silt_part::Vector;
 use silt_store::Store;
 
 use self::departures::Departures;
-use self::disk_room::Waiter;
+use self::disk_room::IndexWaiter;
 use self::health::DeltaHealth;
 use self::indexes::Indexes;
 use self::mailbox::{DirtySet, Mailbox, Purpose};
@@ -148,7 +148,7 @@ impl DeltaNode {
                 biased;
                 never = log.keep_reporting(|| node.report(&member)) => never,
                 never = health::run(&node, &log) => never,
-                never = node.workers.run(&node.host.cores, |it| node.check_worth_waiting(&log, &Waiter::applying(it))) => never,
+                never = node.workers.run(&node.host.cores, |it| node.check_worth_waiting(&log, &IndexWaiter::applying(it))) => never,
                 never = rehydrations::run(&node, &log) => never,
                 never = departures::run(&node, &log) => never,
                 never = catch_up::find_end(&node, &log) => never,

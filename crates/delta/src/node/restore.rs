@@ -20,7 +20,7 @@ use silt_part::DeleteBitmap;
 use tokio::time::timeout;
 
 use super::bitmaps::BitmapDownload;
-use super::disk_room::Waiter;
+use super::disk_room::IndexWaiter;
 use super::indexes::Download;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::checkpoint::spans::PackSpan;
@@ -65,7 +65,7 @@ pub async fn restore(
         .map(|(tablet, file)| (tablet, Ok(node.indexes.want_for(file, &state.catalog.tables[&tablet.table].schema))));
     let mut downloads = downloads.collect_vec();
     let mut published = published(node, &files).await?.into_iter();
-    until_downloaded(node, log, &mut downloads, |tablet| Waiter::restoring(tablet, purpose, checkpoint.lsn)).await;
+    until_downloaded(node, log, &mut downloads, |tablet| IndexWaiter::restoring(tablet, purpose, checkpoint.lsn)).await;
     let mut opened = BTreeMap::new();
     let owners = held.iter().flat_map(|tablet| tablet.files.values().map(|_| &tablets[&tablet.id])).collect_vec();
     for ((file, (_, download)), stored) in files.iter().zip(downloads).zip(owners) {
@@ -122,7 +122,7 @@ async fn until_downloaded(
     node: &DeltaState,
     log: &impl LogFeed,
     downloads: &mut [(&catalog::Tablet, Result<Arc<Download>>)],
-    waiter: impl Fn(&catalog::Tablet) -> Waiter,
+    waiter: impl Fn(&catalog::Tablet) -> IndexWaiter,
 ) {
     for next in 0..downloads.len() {
         while let Ok(download) = downloads[next].1.clone()
