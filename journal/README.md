@@ -519,7 +519,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Y-50: A tombstone that is parted from its delete removes a later row](bugs/y-50-stray-tombstones.md)
 - [Y-51: CREATE SOURCE fails on a topic that has just been made](bugs/y-51-a-topic-with-no-leader-yet.md)
 - [Y-52: A column that returns, or that Debezium had left out, is wrong in older rows](bugs/y-52-columns-that-return.md)
-- [Y-53 to Y-56: what a topic does not show](bugs/y-53-what-a-topic-cannot-show.md)
+- [Y-53, Y-54 and Y-56: what a topic does not show](bugs/y-53-what-a-topic-cannot-show.md)
+- [Y-55: A moved key goes back, or loses a change, when very many are sent again](bugs/y-55-moved-key-goes-back.md)
+- [Y-60: A copy of a compacted topic drops the only record of a row](bugs/y-60-repeat-outlives-its-first-record.md)
+- [Y-62: A column that takes the name of its dropped neighbor shows that one's values](bugs/y-62-name-of-a-dropped-neighbor.md)
 - [A-393 to A-397: Kafka mirrors across the upgrade](bugs/a-393-kafka-mirrors-across-the-upgrade.md)
 - [Y-57: A snapshot that goes on from its last try empties the table](bugs/y-57-a-resumed-snapshot.md)
 - [Y-58: A column that is added amid a transaction's writes raises a false alarm](bugs/y-58-a-column-amid-a-transaction.md)

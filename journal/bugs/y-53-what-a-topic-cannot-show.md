@@ -1,17 +1,21 @@
-# Y-53 to Y-56: what a topic does not show
+# Y-53, Y-54 and Y-56: what a topic does not show
 
-Found by a model, in a review of the limits in the manual. **All four are open,** and have cases in `tests/bugs/source_kafka_unsent.py`.
+Found by a model, in a review of the limits in the manual. **All three are open, and no fix is possible.** Their cases are in `tests/bugs/source_kafka_unsent.py`.
 
-**Y-53: rows that go before Debezium begins anew stay.** If Connect crashes before it has saved a position, it makes a new snapshot, and sends no deletes from before that.
-Removing what that snapshot lacks would be wrong if it is a filtered one. Debezium 3.8 was made to send a second try, and then a blocking snapshot as its first transaction
-after a restart. Both had `first` and `last`, a null in `sequence`, a later LSN and a new run id, so nothing tells them apart.
-The source now counts the snapshot's rows and the table's, and `error` says how many more the table has. That costs one scan.
+**The proof** is the same for each. Two histories leave different rows in the database, and Debezium writes the same records to the table's topic for both. A source has only those records, so it is wrong for one of the two.
+`tests/bugs/topic_twins.py` runs each pair through Debezium 3.8, and compares keys, headers, schemas and payloads. It leaves out clocks, and compares positions, transactions and run ids by their order:
+waits and writes to other tables can give the harmless history the same gaps.
 
-**Y-54: a restore is missed if the log passes its old end** before the table's next change. The records then have rising positions and times, and no timeline.
-Ids of transactions do go back, but they do that after any long transaction. Only the server could tell, and a direct source asks it.
+| id | the history that Silt gets wrong | its twin, which Silt gets right |
+|---|---|---|
+| Y-53 | Connect crashes before it has saved a position, a row is deleted, and Debezium makes its snapshot again. | Connect restarts, and a signal asks for a blocking snapshot of some rows. |
+| Y-54 | The database is restored, and its log passes its old end before the table's next change. | The database is restarted, and other tables are written. |
+| Y-56 | A publication of `(id, a, z)` is set to `(id, b, z)`. | `a` is renamed to `b`. |
 
-**Y-55: a row goes back for a while,** if its key moves and more keys are sent again than the source remembers. A repeat in the new partition then looks like a change that the crash had lost.
-This one can be fixed, by a stored version for every key, which makes each write a read. [That was not built](../ordering-kafka.md).
+**Y-53: rows that go before Debezium begins anew stay.** Removing what the snapshot lacks would lose the twin's rows. So the source counts them, and `error` says how many. That costs one scan.
+A first twin failed: a signal from a file gave the snapshot the position of the one before. A blocking snapshot has the stream's position, and a signal from a table moves that.
 
-**Y-56: a column that is published in place of another gets its values.** `ALTER PUBLICATION … SET TABLE t (id, b, z)` after `(id, a, z)` gives the records of a rename.
-It is noticed if a snapshot has had both columns. Refusing to follow renames would close it, at [a cost to everyday use](a-346-column-sent-in-place-of-another.md).
+**Y-54: the restore is missed.** The records have rising positions and times, and no timeline. Ids of transactions need not go back, and they do go back after any long transaction.
+Only the server could tell, and a direct source asks it.
+
+**Y-56: the new column gets the other's values.** It is noticed if a snapshot has had both columns. Refusing to follow renames would trade it for [a false alarm at each](a-346-column-sent-in-place-of-another.md).

@@ -54,10 +54,10 @@ def after(step, owner, client, table="t"):
     expect_right_or_told(client, rows(owner, table), table)
 
 
-def records(broker):
+def records(broker, topic=TOPIC):
     """Those that the first partition has now."""
     consumer = Consumer({"bootstrap.servers": broker.address, "group.id": "cases", "enable.partition.eof": True, "log_level": 0})
-    consumer.assign([TopicPartition(TOPIC, 0, OFFSET_BEGINNING)])
+    consumer.assign([TopicPartition(topic, 0, OFFSET_BEGINNING)])
     found = []
     with contextlib.closing(consumer):
         while not (record := consumer.poll(60)).error():

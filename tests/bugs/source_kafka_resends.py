@@ -6,6 +6,9 @@ import random
 import time
 import zlib
 
+from confluent_kafka.admin import NewTopic
+
+import debezium_cases
 from harness import Cluster, case, happens, outcome, until
 from kafka import Broker
 from source_kafka import UNAVAILABLE, create
@@ -149,3 +152,42 @@ def copies_of_random_topics_with_crashes_retries_and_moves_are_right():
                 print(f"seed {seed}, {partitions} partitions: {found}, not {wanted}")
             client.execute(f"DROP SOURCE {name}")
         assert not wrong, f"the copies of seeds {wrong} are wrong"
+
+
+def many_keys(numbers, partition):
+    return [sent(at, partition, at) for at in numbers]
+
+
+@case
+def a_lost_change_is_taken_though_its_key_moves_and_very_many_are_sent_again():
+    """Y-55"""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        # The tables of a source share its memory, so with these a few thousand keys are very many.
+        for table in range(30):
+            broker.create(f"u{table}")
+            it.client.execute(f"CREATE TABLE u{table} (id int PRIMARY KEY)")
+            it.alter(f"ADD TOPIC 'u{table}'")
+        broker.send(TOPIC, sent(1, 1, 1, note="old"), sent(2, 0, 2, note="old"), sent(4, 0, 2, "d"), *many_keys(range(5, 6000), 0))
+        until(lambda: state(it.client) == ("following", None) and outcome(it.client, "SELECT max(id) FROM t") == [(5999,)])
+        for _ in "first", "repeated":
+            it.take(sent(2, 1, 2, note="old"), sent(3, 0, 1, note="lost"), *many_keys(range(5, 6000), 1))
+            assert (found := outcome(it.client, "SELECT * FROM t WHERE id < 5")) == [(1, "lost")], f"it has {found}"
+
+
+@case
+def a_copy_takes_the_repeats_whose_first_records_compaction_has_removed():
+    """Y-60"""
+    with Broker() as broker, Cluster() as cluster:
+        client, hour_ago = cluster.connect(), int(time.time() * 1000) - 3_600_000
+        settings = {"cleanup.policy": "compact", "segment.ms": "200", "min.cleanable.dirty.ratio": "0.001"}
+        broker.manage("create_topics", NewTopic(TOPIC, 1, 1, config=settings), *(NewTopic(f"u{table}", 1, 1) for table in range(30)))
+        first_run, second_run = many_keys(range(1, 6000), 0), many_keys(range(1, 10), 0)
+        broker.send(TOPIC, *(record | {"timestamp": hour_ago} for record in first_run + second_run))
+        broker.send(TOPIC, sent(10, 0, 10))
+        until(lambda: debezium_cases.records(broker)[0].offset() > 0, 120, "compaction")
+        tables = ["t", *(f"u{table}" for table in range(30))]
+        client.execute(";".join(f"CREATE TABLE {table} (id int PRIMARY KEY)" for table in tables))
+        client.execute(create(broker.address, ", ".join(map(repr, [TOPIC, *tables[1:]]))))
+        until(lambda: state(client)[0] != "copying")
+        assert (found := outcome(client, "SELECT count(*) FROM t")) == [(5999,)], f"it is {state(client)}, and has {found} rows"

@@ -68,6 +68,15 @@ def a_column_that_takes_the_name_of_a_dropped_one_is_right_or_told_of_control():
     migrate("id, a", NEW_VERSION, alter("DROP a"), alter("RENAME cents TO a"))
 
 
+NEIGHBORS = "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1), (2, 2)"
+
+
+@case
+def a_column_that_takes_the_name_of_its_dropped_neighbor_is_right_or_told_of():
+    """Y-62"""
+    migrate("id, a", NEW_VERSION, alter("DROP a", "RENAME cents TO a"), script=NEIGHBORS)
+
+
 @case
 def a_rename_does_not_end_the_warning_about_a_column():
     """A-422"""

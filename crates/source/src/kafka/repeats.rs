@@ -10,6 +10,7 @@
 //!
 //! But a key moves to another partition when partitions are added, or its type changes. So the latest changes of recent keys are kept
 //! too, and decide wherever they reach. Marks are committed with the offsets. Recent keys are read back from the topic when needed.
+//! Beyond their reach, marks decide only if they all agree. Otherwise the key is [looked up](super::lookups) in the topic.
 //!
 //! Nothing is dropped unless its time agrees. An early position with a new time is from a database that has gone back.
 
@@ -19,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use silt_core::catalog::ChangeVersion;
 use silt_core::{Result, TableId};
 
+use super::partition::PartitionReader;
 use super::position::PutOffChanges;
 use super::stamp::{
     RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres, precedes, sort_key,
@@ -45,6 +47,8 @@ pub(super) enum RecordVerdict {
     Outdated,
     /// That depends on keys that were taken before this run. See [`TakenChanges::recall`].
     NeedsRecall,
+    /// That depends on a key that is not recent. See [`TakenChanges::learn`].
+    NeedsLookup,
     /// It is a `TRUNCATE`, and the table already has changes from after it.
     LateTruncate,
     /// It is a `TRUNCATE` of one of the tables that share the topic, and nothing tells which rows are that one's.
@@ -116,6 +120,15 @@ impl RecentKeys {
     }
 }
 
+/// What a look-up has found for some keys, in one log.
+pub(super) struct LookedUpKeys {
+    /// It may have missed changes from before this.
+    pub since: ChangeVersion,
+    pub latest: HashMap<u64, Option<ChangeVersion>>,
+    /// Whether Kafka still had every record that might have mattered.
+    pub is_whole: bool,
+}
+
 /// What one table has taken from its topic.
 pub(super) struct TakenChanges {
     table: TableId,
@@ -126,6 +139,8 @@ pub(super) struct TakenChanges {
     /// By log, the time of the latest change.
     latest_micros: BTreeMap<u32, u64>,
     recent: RecentKeys,
+    /// By log, until that has a new change.
+    found: BTreeMap<u32, LookedUpKeys>,
     may_recall: bool,
     has_all_rows: bool,
     /// Whether it has taken records and has no marks, as after an upgrade.
@@ -175,6 +190,7 @@ impl TakenChanges {
             uncommitted: BTreeSet::new(),
             latest_micros,
             recent,
+            found: BTreeMap::new(),
             has_all_rows: facts.has_all_rows,
             may_recall: facts.has_passed_records,
             lacks_marks: facts.has_passed_records && marks.is_empty(),
@@ -199,7 +215,17 @@ impl TakenChanges {
         self.marks.range((partition, 0)..=(partition, u32::MAX)).map(|(_, mark)| &mark.version)
     }
 
-    pub fn judge(&self, partition: i32, stamp: &RecordStamp) -> Result<RecordVerdict> {
+    pub fn mark(&self, partition: i32, log: u32) -> Option<&ChangeVersion> {
+        self.marks.get(&(partition, log)).map(|mark| &mark.version)
+    }
+
+    /// Whether it was made after every change so far in its log.
+    pub fn is_later_in_time(&self, version: &ChangeVersion) -> bool {
+        self.latest_micros.get(&version.log).is_none_or(|&at| at < version.changed_at_micros)
+    }
+
+    /// `stamp` is that of the reader's next record.
+    pub fn judge(&self, reader: &PartitionReader, stamp: &RecordStamp) -> Result<RecordVerdict> {
         let version = &stamp.version;
         if matches!(stamp.kind, RecordKind::Tombstone | RecordKind::Unreadable) {
             return Ok(RecordVerdict::New);
@@ -216,8 +242,8 @@ impl TakenChanges {
             return Err(cannot_follow("too many connectors write to its topic: give each its own"));
         }
         let is_ordered = version.log != 0 && !version.is_snapshot;
-        let is_later_in_time = self.latest_micros.get(&version.log).is_none_or(|&at| at < version.changed_at_micros);
-        let own = self.marks.get(&(partition, version.log)).map(|mark| &mark.version);
+        let is_later_in_time = self.is_later_in_time(version);
+        let own = self.mark(reader.number, version.log);
         for last in own.into_iter().chain(self.marks_of(TRUNCATES)).filter(|last| is_ordered && precedes(version, last))
         {
             let has_lost_nothing = goes_on_from(version, last, is_later_in_time);
@@ -245,7 +271,7 @@ impl TakenChanges {
             _ if stamp.kind == RecordKind::Truncate => self.judge_truncate(version),
             _ if version.is_snapshot && self.restarts_snapshot(stamp) => RecordVerdict::SnapshotRestarts,
             Some(key) if version.is_snapshot => self.judge_snapshot_row(key, version, own),
-            Some(key) if is_ordered && !is_later_in_time => self.judge_change(key, version, own),
+            Some(key) if is_ordered && !is_later_in_time => self.judge_change(key, version, reader),
             _ => RecordVerdict::New,
         })
     }
@@ -312,24 +338,54 @@ impl TakenChanges {
         }
     }
 
-    fn judge_change(&self, key: u64, version: &ChangeVersion, own: Option<&ChangeVersion>) -> RecordVerdict {
-        let is_outdated = match (self.recent.get(key), own) {
-            // MySQL can change a key twice at one position. Its rows are whole, so the last of them may be written again.
-            (Some(last), _) => {
-                is_outdated_by(version, last) || (compare(version, last) == Some(Equal) && is_postgres(version))
-            }
-            _ if self.recent.reaches(version) => false,
-            _ if self.may_recall && !self.recent.has_forgotten => return RecordVerdict::NeedsRecall,
-            (None, Some(own)) => is_outdated_by(version, own),
-            // The partition is new, so the change first went to one of the others.
-            (None, None) => {
-                let mut others =
-                    self.marks.iter().filter(|((partition, log), _)| *partition >= 0 && *log == version.log);
-                self.recent.newer.len().max(self.recent.older.len()) >= KEYS_FOR_EVERY_PARTITION * self.partitions
-                    && others.all(|(_, mark)| is_outdated_by(version, &mark.version))
+    fn judge_change(&self, key: u64, version: &ChangeVersion, reader: &PartitionReader) -> RecordVerdict {
+        // MySQL can change a key twice at one position. Its rows are whole, so the last of them may be written again.
+        let is_covered_by = |last: &ChangeVersion| {
+            is_outdated_by(version, last) || (compare(version, last) == Some(Equal) && is_postgres(version))
+        };
+        let is_outdated = match self.recent.get(key) {
+            Some(last) => is_covered_by(last),
+            None if self.recent.reaches(version) => false,
+            None if self.may_recall && !self.recent.has_forgotten => return RecordVerdict::NeedsRecall,
+            None => {
+                // A repeat lets compaction remove the record that it repeats, which may not have been read by then.
+                let may_be_all_that_is_left = reader.taken.next_offset < reader.taken.holes_until;
+                let found = self.found.get(&version.log).filter(|it| !precedes(version, &it.since));
+                match found.and_then(|it| Some((it.latest.get(&key)?, it.is_whole))) {
+                    Some((Some(last), _)) if is_covered_by(last) => true,
+                    Some((_, is_whole)) => {
+                        !is_whole && !may_be_all_that_is_left && self.is_likely_repeat(version, reader.number)
+                    }
+                    None => match self.marks_in(version.log).filter(|mark| is_outdated_by(version, mark)).count() {
+                        0 => false,
+                        later if later == self.partitions && !may_be_all_that_is_left => true,
+                        _ => return RecordVerdict::NeedsLookup,
+                    },
+                }
             }
         };
         if is_outdated { RecordVerdict::Outdated } else { RecordVerdict::New }
+    }
+
+    /// Those of the partitions.
+    fn marks_in(&self, log: u32) -> impl Iterator<Item = &ChangeVersion> {
+        self.marks.range((0, 0)..).map(|(_, mark)| &mark.version).filter(move |version| version.log == log)
+    }
+
+    /// What the marks suggest, where Kafka no longer has the records that would tell.
+    fn is_likely_repeat(&self, version: &ChangeVersion, partition: i32) -> bool {
+        match self.mark(partition, version.log) {
+            Some(own) => is_outdated_by(version, own),
+            // The partition is new, so the change first went to one of the others.
+            None => {
+                self.recent.newer.len().max(self.recent.older.len()) >= KEYS_FOR_EVERY_PARTITION * self.partitions
+                    && self.marks_in(version.log).all(|mark| is_outdated_by(version, mark))
+            }
+        }
+    }
+
+    pub fn learn(&mut self, found: LookedUpKeys) {
+        self.found.insert(found.since.log, found);
     }
 
     /// The record has been written to the table.
@@ -350,13 +406,26 @@ impl TakenChanges {
             // Compaction has taken its delete, so it may be a repeat. If so, all that follows it must be written again too.
             RecordKind::Tombstone => {
                 self.remove_marks(|(own, log)| own == partition && log != 0);
-                stamp.key.into_iter().for_each(|key| self.recent.insert(key, *version));
+                self.note_key(stamp);
             }
             _ if version.is_snapshot => self.raise_mark(SNAPSHOTS, version),
             _ => {
+                if self.is_later_in_time(version) {
+                    self.found.remove(&version.log);
+                }
                 self.raise_mark(partition, version);
-                stamp.key.into_iter().filter(|_| version.log != 0).for_each(|key| self.recent.insert(key, *version));
+                if version.log != 0 {
+                    self.note_key(stamp);
+                }
             }
+        }
+    }
+
+    fn note_key(&mut self, stamp: &RecordStamp) {
+        let Some(key) = stamp.key else { return };
+        self.recent.insert(key, stamp.version);
+        for last in self.found.values_mut().filter_map(|found| found.latest.get_mut(&key)) {
+            *last = Some(stamp.version);
         }
     }
 
@@ -422,6 +491,7 @@ impl TakenChanges {
     /// No change so far in this log can be compared with those to come.
     pub fn forget(&mut self, log: u32) {
         self.remove_marks(|(_, own)| own == log);
+        self.found.remove(&log);
         self.recent = RecentKeys { capacity: self.recent.capacity, ..RecentKeys::default() };
         self.marks.range((0, 0)..).for_each(|(_, mark)| self.recent.raise_floor(&mark.version));
         self.may_recall = false;

@@ -31,7 +31,7 @@ use super::shapes::{DeclaredColumn, Forerunner};
 use super::stamp::{RecordKind, RecordStamp};
 use super::suspicions::columns::ColumnSuspicions;
 use super::suspicions::snapshots::RepeatedSnapshot;
-use super::{retyping, samples};
+use super::{lookups, retyping, samples};
 use crate::apply::ChangeApplier;
 use crate::changes::SentChange;
 use crate::postgres::describe::FoundTable;
@@ -284,9 +284,9 @@ impl<'a> TopicFollower<'a> {
     }
 
     async fn take_turn(&mut self, index: usize, reason: TurnReason) -> Result<Turn> {
-        let PartitionReader { place, number, tried, .. } = self.readers[index];
+        let PartitionReader { place, tried, .. } = self.readers[index];
         let stamp = self.suspect_first(index);
-        let verdict = self.topics[place].taken.judge(number, &stamp)?;
+        let verdict = self.topics[place].taken.judge(&self.readers[index], &stamp)?;
         if verdict == RecordVerdict::New && reason == TurnReason::SentLate {
             let arrived_at = self.readers[index].first().map(|(record, _)| record.arrival.at);
             if self.uncover(index, stamp.version.sent_at_micros, |at| Some(at.instant) > arrived_at).boxed().await? {
@@ -335,6 +335,7 @@ impl<'a> TopicFollower<'a> {
                 self.readers[index].advance();
             }
             RecordVerdict::NeedsRecall => self.recall(place).boxed().await?,
+            RecordVerdict::NeedsLookup => self.look_up(place, &stamp).boxed().await?,
             RecordVerdict::LateTruncate => {
                 let mut table = Box::new(OriginTable::clone(&self.applier.run.source.tables[place].origin));
                 table.topic.truncation = Some(stamp.version);
@@ -400,6 +401,14 @@ impl<'a> TopicFollower<'a> {
         };
         samples::visit(&mut self.cluster, &self.applier.run.source.tables[place].origin, ranges, keep_stamp).await?;
         taken.recall(tails);
+        Ok(())
+    }
+
+    async fn look_up(&mut self, place: usize, next: &RecordStamp) -> Result<()> {
+        let FollowedTopic { records, taken, readers, .. } = &mut self.topics[place];
+        let (table, readers) = (&self.applier.run.source.tables[place].origin, &self.readers[readers.clone()]);
+        let found = lookups::find_keys(&mut self.cluster, table, records, readers, taken, next).await?;
+        taken.learn(found);
         Ok(())
     }
 

@@ -114,10 +114,10 @@ impl TopicFollower<'_> {
 
     /// A half that waits may have been overtaken by a repeat of itself.
     fn is_new_in_postgres(&self, index: usize) -> bool {
-        let PartitionReader { place, number, stamp, .. } = self.readers[index];
-        stamp.is_some_and(|stamp| {
+        let reader = &self.readers[index];
+        reader.stamp.is_some_and(|stamp| {
             is_postgres(&stamp.version)
-                && matches!(self.topics[place].taken.judge(number, &stamp), Ok(RecordVerdict::New))
+                && matches!(self.topics[reader.place].taken.judge(reader, &stamp), Ok(RecordVerdict::New))
         })
     }
 

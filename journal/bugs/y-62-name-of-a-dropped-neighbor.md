@@ -1,0 +1,10 @@
+# Y-62: A column that takes the name of its dropped neighbor shows that one's values
+
+**Found by** a model, by reading the fix of [A-421](a-420-gaps-in-kafka-warnings.md). **It is open, and no fix is possible.**
+
+**How it shows.** A table `(id, a, cents)` gets `DROP a` and `RENAME cents TO a`, with no change between. Older rows keep the old `a`, and there is no `error`.
+
+**Proof.** A plain `DROP cents` gives the same records, and there the old `a` is right. `tests/bugs/topic_twins.py` runs both through Debezium 3.8, and compares them.
+Moving the values would spoil every drop of a column whose neighbor has its type, and a warning would be false for each.
+
+**Tests.** The cases of Y-62 in `tests/bugs/cases.txt`.
