@@ -527,6 +527,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Y-57: A snapshot that goes on from its last try empties the table](bugs/y-57-a-resumed-snapshot.md)
 - [Y-58: A column that is added amid a transaction's writes raises a false alarm](bugs/y-58-a-column-amid-a-transaction.md)
 - [A-420 to A-429: gaps and false alarms in a Kafka source's warnings](bugs/a-420-gaps-in-kafka-warnings.md)
+- [A-427: A blocking snapshot amid deletes leaves a false warning](bugs/a-427-false-alarm-after-a-snapshot.md)
+- [A-429: A column that returns in a shared topic is wrong in silence](bugs/a-429-columns-of-a-shared-topic.md)
+- [Y-61: A snapshot of some rows ends the warning about a column](bugs/y-61-partial-snapshot-ends-a-warning.md)
+- [Y-63: Some repeated snapshots leave deleted rows with no warning](bugs/y-63-repeated-snapshot-goes-uncounted.md)
 - [A-430: A copy of the store that has half of a file is taken for whole](bugs/a-430-half-a-file.md)
 - [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)
 - [A-432: A `REVOKE` does not hold in the past of a view that reads `information_schema`](bugs/a-432-rights-in-information-schema.md)

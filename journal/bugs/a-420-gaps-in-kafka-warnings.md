@@ -17,9 +17,4 @@ Found by an independent test of the fixes of A-345, A-346, I-1, Y-52 and Y-53, b
 **Cost.** The records do not prove the values in A-421 to A-425, so those rows stay wrong, with an `error`, until a snapshot. An overtaken change could get its value, but whether a rename was proved is not stored.
 A column that is added as several last ones are dropped is now told of if any of them had its type.
 
-**Still open,** for lack of time. Only A-427 was tried, and the causes are from reading.
-
-| id | how it shows | cause |
-|---|---|---|
-| A-427 | A false alarm after a blocking snapshot. | Deletes from just before its reading come after it. Telling them by position failed, in 2 runs of 3. A later snapshot is now counted anew, which has no test. |
-| A-429 | A topic that tables share has no warning of a column that returns. | Columns are followed for one table only. |
+[A-427](a-427-false-alarm-after-a-snapshot.md), [A-429](a-429-columns-of-a-shared-topic.md) and [the rest of A-421](y-62-name-of-a-dropped-neighbor.md) have their own pages.

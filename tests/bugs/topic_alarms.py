@@ -1,13 +1,16 @@
 """A Kafka source's `error` must be set while a table differs from its database's, and only then."""
 
+import contextlib
 import json
 
+from debezium_cases import begin
 from harness import Cluster, case, happens, outcome, until
-from kafka import Broker
+from kafka import Broker, Connect
 from source_debezium import LARGE_TEXT
 from source_kafka_order import TOPIC, Followed, sent
 from source_kafka_unsent import TABLE, following
-from sources import rows, state
+from source_mysql import PORT, Mysql
+from sources import PASSWORD, rows, state
 
 
 def alter(*changes):
@@ -227,13 +230,13 @@ def a_column_that_returns_to_a_partitioned_table_is_told_of_control():
     route(1)
 
 
-def with_schema(at, step, partition, **row):
+def with_schema(at, step, partition, source=(), **row):
     """A change of the transaction with this number."""
     fields = [{"type": "int32", "field": name, "optional": True} for name in row]
     schema = {"type": "struct", "fields": [{"type": "struct", "field": part, "fields": fields} for part in ("before", "after")]}
     record = sent(at, partition, **row)
     payload = json.loads(record["value"])
-    payload["source"] |= {"sequence": json.dumps([str(100 * at), str(100 * at + step)]), "lsn": 100 * at + step}
+    payload["source"] |= {"sequence": json.dumps([str(100 * at), str(100 * at + step)]), "lsn": 100 * at + step} | dict(source)
     return record | {"value": json.dumps({"schema": schema, "payload": payload})}
 
 
@@ -278,3 +281,80 @@ def a_change_that_a_rename_overtakes_is_right_or_told_of():
 @case
 def a_change_that_a_rename_overtakes_is_right_or_told_of_control():
     take_around_a_rename(1, 2, 3)
+
+
+def share_a_topic(*changes):
+    """Each change is its table and its columns. Returns the `error` that they leave, which must outlast a restart."""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 1)
+        for at, change in enumerate(changes, 1):
+            table, *columns = change.split()
+            source = zip(("schema", "table"), table.split("."))
+            broker.send(TOPIC, with_schema(at, 0, 0, source, id=at, **dict.fromkeys(columns, at)))
+            until(lambda at=at: outcome(it.client, f"SELECT id FROM t WHERE id = {at}") == [(at,)])
+            it.alter("RESUME")
+        happens(lambda: state(it.client)[1], 7)
+        return state(it.client)[1] or ""
+
+
+@case
+def a_column_that_one_partition_loses_and_another_regains_is_told_of():
+    """A-429"""
+    assert "t.z may be wrong" in share_a_topic("p.t0 a z", "p.t1 a z", "p.t0 a", "p.t1 a z"), "there is no warning"
+
+
+@case
+def a_column_that_returns_in_a_new_partition_is_told_of():
+    """A-429"""
+    assert "t.z may be wrong" in share_a_topic("p.t0 a z", "p.t1 a", "p.t1 a z"), "there is no warning"
+
+
+@case
+def tables_that_are_altered_one_by_one_raise_no_alarm():
+    """A-429"""
+    added = "p.t0 a z", "p.t1 a z", "q.t a z", "p.t0 a z x", "p.t1 a z", "p.t0 a z x", "p.t1 a z x", "q.t a z x"
+    dropped = "p.t0 z x", "p.t1 a z x", "p.t1 z x", "p.t2 z x", "p.t0 z", "q.t a z x"
+    assert not (error := share_a_topic(*added, *dropped)), error
+
+
+@contextlib.contextmanager
+def following_mariadb(**settings):
+    with Mysql() as origin, Broker() as broker, Connect(broker, **settings) as connect, Cluster() as cluster:
+        client = cluster.connect()
+        origin.ask("GRANT ALL ON *.* TO feeder; CREATE TABLE t (id int PRIMARY KEY, a int, z int); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)")
+        connect.capture_mariadb(PORT, PASSWORD, "m")
+        begin(client, broker, "'m.shop.t'")
+        origin.expect_mirror(client, "t")
+
+        def run(*steps):
+            for step in steps:
+                origin.ask(f"{step}; INSERT INTO t (id) SELECT max(id) + 1 FROM t")
+                origin.expect_mirror(client, "(SELECT max(id) FROM t) v")
+
+        yield run, origin, connect, client
+
+
+def migrate_mariadb(*steps):
+    with following_mariadb() as (run, _, _, client):
+        run(*steps)
+        happens(lambda: state(client)[1], 7)
+        return state(client)[1] or ""
+
+
+@case
+def a_column_of_mariadb_that_takes_the_name_of_a_dropped_one_is_told_of():
+    """Y-62"""
+    assert "t.a may be wrong" in migrate_mariadb(NEW_VERSION, alter("DROP a", "RENAME COLUMN cents TO a")), "there is no warning"
+
+
+@case
+def an_old_row_shows_that_a_column_has_taken_its_neighbors_name():
+    """Y-62"""
+    steps = NEW_VERSION.replace("int", "int AFTER a"), alter("DROP a", "RENAME COLUMN cents TO a"), "UPDATE t SET a = 7 WHERE id = 1"
+    assert "t.a may be wrong" in migrate_mariadb(*steps), "there is no warning"
+
+
+@case
+def an_old_row_shows_that_a_column_has_taken_its_neighbors_name_control():
+    steps = NEW_VERSION, alter("DROP cents"), "UPDATE t SET a = 100 WHERE id = 1", alter("MODIFY a int AFTER z", "ADD x int FIRST"), "UPDATE t SET z = 1"
+    assert not (error := migrate_mariadb(*steps)), error

@@ -15,7 +15,7 @@ use super::position::PartitionPosition;
 use super::repeats::{TakenChanges, TopicFacts};
 use super::shapes::{self, DeclaredColumn, redescribe};
 use super::suspicions::columns::ColumnSuspicions;
-use super::suspicions::snapshots::RepeatedSnapshot;
+use super::suspicions::snapshots::RowCensus;
 use super::{older_rows, samples};
 use crate::rewrite;
 use crate::run::{SourceRun, cannot_follow, table_in};
@@ -32,7 +32,8 @@ const SAMPLED_OFFSETS: i64 = 200;
 pub(super) struct TopicMemory {
     pub taken: TakenChanges,
     pub columns: ColumnSuspicions,
-    pub snapshot: RepeatedSnapshot,
+    pub since_restart: RowCensus,
+    pub since_doubt: RowCensus,
 }
 
 pub(super) fn topic_names(run: &SourceRun) -> Vec<String> {
@@ -195,8 +196,9 @@ pub(super) async fn readers(
         };
         taken.push(TopicMemory {
             taken: TakenChanges::take_from(&mut stored, table.target(), facts),
-            columns: ColumnSuspicions::take_from(&mut stored, table.target(), table.origin.columns.len()),
-            snapshot: RepeatedSnapshot::take_from(&mut stored, table.target()),
+            columns: ColumnSuspicions::take_from(&mut stored, table.target()),
+            since_restart: RowCensus::take_from(&mut stored, table.target(), "restart"),
+            since_doubt: RowCensus::take_from(&mut stored, table.target(), "doubt"),
         });
     }
     // The rest belong to tables that have left the source, or have been replaced.

@@ -286,12 +286,18 @@ impl TakenChanges {
             && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))
     }
 
-    /// Whether this may be the first row of a snapshot that Debezium makes because it has no position.
-    pub fn may_begin_anew(&self, stamp: &RecordStamp) -> bool {
+    /// Whether this may be the first row of a snapshot that Debezium makes because it has no position, or cannot go on from it.
+    pub fn may_begin_anew(&self, stamp: &RecordStamp, is_of_new_task_run: bool) -> bool {
         let has_changes = self.latest_micros.contains_key(&stamp.version.log);
+        let lacks_position = if is_postgres(&stamp.version) { stamp.is_understated } else { !has_changes };
         stamp.is_of_one_read
-            && if is_postgres(&stamp.version) { stamp.is_understated } else { !has_changes }
-            && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))
+            && (is_of_new_task_run
+                || (lacks_position && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))))
+    }
+
+    /// Whether every record so far is from the same connector and database.
+    pub fn has_only_log(&self, log: u32) -> bool {
+        self.marks.range((SNAPSHOTS, 0)..).all(|(&(_, own), _)| own == log)
     }
 
     pub fn has_other_tables(&self, stamp: &RecordStamp) -> bool {

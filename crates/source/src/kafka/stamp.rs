@@ -43,6 +43,8 @@ pub(super) struct RecordStamp {
     pub version: ChangeVersion,
     /// A hash of the name of its table, since several may share a topic.
     pub table: u32,
+    /// The same for the table's schema.
+    pub schema: u32,
     /// Its position in PostgreSQL's log, or zero if it is from another database.
     pub lsn: u64,
     /// Debezium knows no commit before its first, so that one's position may be too low.
@@ -164,6 +166,7 @@ impl RecordStamp {
             key,
             version,
             table,
+            schema: digest([source.name, source.db, source.schema].map(|it| it.text().as_bytes())),
             lsn: source.lsn.number().unwrap_or(0),
             is_understated,
             is_of_one_read: ["first", "true", "last"].iter().any(|word| source.snapshot.text().starts_with(word)),

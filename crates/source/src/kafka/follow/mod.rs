@@ -1,5 +1,6 @@
 //! Follows a source's partitions. Each commit has all the records that have arrived since the one before, and the offsets after them.
 
+mod census;
 mod order;
 mod pairs;
 mod warnings;
@@ -30,7 +31,7 @@ use super::rewinds::TopicRewinds;
 use super::shapes::{DeclaredColumn, Forerunner};
 use super::stamp::{RecordKind, RecordStamp};
 use super::suspicions::columns::ColumnSuspicions;
-use super::suspicions::snapshots::RepeatedSnapshot;
+use super::suspicions::snapshots::RowCensus;
 use super::{lookups, retyping, samples};
 use crate::apply::ChangeApplier;
 use crate::changes::SentChange;
@@ -72,7 +73,10 @@ struct FollowedTopic {
     records: TopicReader,
     taken: TakenChanges,
     columns: ColumnSuspicions,
-    snapshot: RepeatedSnapshot,
+    /// From the snapshot with which Debezium may have begun anew.
+    since_restart: RowCensus,
+    /// From the last doubt about a column.
+    since_doubt: RowCensus,
     updates_to_check: usize,
     rewinds: TopicRewinds,
     /// Whether its records tell where they stand in their database's log.
@@ -118,7 +122,8 @@ impl<'a> TopicFollower<'a> {
             has_positions: memory.taken.has_positions(),
             taken: memory.taken,
             columns: memory.columns,
-            snapshot: memory.snapshot,
+            since_restart: memory.since_restart,
+            since_doubt: memory.since_doubt,
             updates_to_check: CHECKED_UPDATES,
             partitions_counted_at: None,
             readers: first_reader(place)..first_reader(place + 1),
@@ -251,9 +256,14 @@ impl<'a> TopicFollower<'a> {
 
     async fn commit(&mut self) -> Result<()> {
         let mut offsets = Vec::from_iter(self.topics.iter_mut().flat_map(|topic| {
-            [topic.taken.take_uncommitted(), topic.columns.take_uncommitted(), topic.snapshot.take_uncommitted()]
-                .into_iter()
-                .flatten()
+            [
+                topic.taken.take_uncommitted(),
+                topic.columns.take_uncommitted(),
+                topic.since_restart.take_uncommitted(),
+                topic.since_doubt.take_uncommitted(),
+            ]
+            .into_iter()
+            .flatten()
         }));
         for reader in self.readers.iter_mut().filter(|reader| reader.has_news()) {
             let names = PartitionPosition::names(self.applier.run.source.tables[reader.place].target(), reader.number);
@@ -295,9 +305,8 @@ impl<'a> TopicFollower<'a> {
                 return Ok(Turn::Uncovered);
             }
         }
-        let snapshot = &self.topics[place].snapshot;
-        if verdict == RecordVerdict::New && snapshot.is_due && !snapshot.has(&stamp) {
-            self.count_surplus_rows(place).boxed().await?;
+        if verdict == RecordVerdict::New && self.topics[place].since_restart.is_due_before(&stamp) {
+            self.count_unsent_rows(place).boxed().await?;
         }
         if verdict == RecordVerdict::New && stamp.kind == RecordKind::Upsert {
             while let Some(column) = self.renamed_since(place, &stamp) {
@@ -434,7 +443,7 @@ impl<'a> TopicFollower<'a> {
     fn pass(&mut self, index: usize) {
         let PartitionReader { place, number, stamp, .. } = self.readers[index];
         let stamp = stamp.expect("it has been read");
-        self.note_signs(place, &stamp);
+        self.note_signs(index, &stamp);
         self.topics[place].taken.note(number, &stamp);
         self.readers[index].advance();
     }
@@ -468,7 +477,8 @@ impl<'a> TopicFollower<'a> {
         self.commit().await?;
         self.applier.truncate(place).await?;
         self.applier.is_full = true;
-        self.topics[place].snapshot.compare_with(0);
+        self.topics[place].since_restart.end();
+        self.topics[place].since_doubt.end();
         self.topics[place].columns.trust_older_rows();
         Ok(())
     }
@@ -493,7 +503,7 @@ impl<'a> TopicFollower<'a> {
             .await?;
         let FollowedTopic { taken, columns, .. } = &self.topics[reader.place];
         let is_topic_shared = taken.has_other_tables(next_stamp);
-        let present = if is_topic_shared { Vec::new() } else { columns.present() };
+        let present = if is_topic_shared { Vec::new() } else { columns.present(next_stamp) };
         let Some((_, last)) = last else { return Ok(Forerunner { present, ..Forerunner::default() }) };
         Ok(Forerunner {
             columns: DeclaredColumn::of_record(&last).unwrap_or_default(),
@@ -511,7 +521,7 @@ impl<'a> TopicFollower<'a> {
             return Ok(Turn::Done);
         }
         self.topics[place].updates_to_check = CHECKED_UPDATES;
-        self.hand_down_doubts(place, &found.table).await?;
+        self.hand_down_doubts(index, &found.table).await?;
         self.commit().await?;
         if retyping::needs_copy(self.applier.run, &mut self.cluster, &self.readers[index], &found.table).await? {
             return Ok(Turn::Ends(FollowerEnding::NeedsCopy { place, table: found.table.into() }));

@@ -12,40 +12,29 @@ use super::{FollowedTopic, TopicFollower};
 use crate::kafka::envelope::TopicReader;
 use crate::kafka::older_rows;
 use crate::kafka::shapes::redescribe;
-use crate::kafka::stamp::{RecordKind, RecordStamp, compare_at_best};
+use crate::kafka::stamp::{RecordKind, RecordStamp, compare_at_best, is_postgres};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 
-const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 /// After a start or a new column, so many updates are checked for what they tell of older rows. A look at the table counts for more.
 pub(super) const CHECKED_UPDATES: usize = 10_000;
 const UPDATES_PER_LOOK: usize = 300;
 
 impl TopicFollower<'_> {
     /// Call it before the record is noted as taken.
-    pub(super) fn note_signs(&mut self, place: usize, stamp: &RecordStamp) {
-        let table = &self.applier.run.source.tables[place].origin;
-        let FollowedTopic { records, taken, columns, snapshot, .. } = &mut self.topics[place];
-        if !matches!(stamp.kind, RecordKind::Upsert | RecordKind::Delete) || taken.has_other_tables(stamp) {
-            return;
+    pub(super) fn note_signs(&mut self, index: usize, stamp: &RecordStamp) {
+        let place = self.readers[index].place;
+        let FollowedTopic { records, columns, .. } = &mut self.topics[place];
+        if matches!(stamp.kind, RecordKind::Upsert | RecordKind::Delete) {
+            columns.note(&self.applier.run.source.tables[place].origin, &records.sent_columns, stamp);
+            self.note_in_censuses(index, stamp);
         }
-        columns.note(table, &records.sent_columns, stamp);
-        let may_dispel = snapshot.surplus_rows > 0 && stamp.is_of_one_read && !snapshot.has(stamp);
-        if stamp.version.is_snapshot && table.topic.has_all_rows && (may_dispel || taken.may_begin_anew(stamp)) {
-            snapshot.begin(stamp);
-        }
-        snapshot.note(stamp);
-    }
-
-    pub(super) async fn count_surplus_rows(&mut self, place: usize) -> Result<()> {
-        self.commit().await?;
-        self.applier.settle().await?;
-        let run = &*self.applier.run;
-        self.topics[place].snapshot.compare_with(older_rows::count(run, run.source.tables[place].target()).await?);
-        Ok(())
     }
 
     /// What is wrong in a column stays wrong under the name that it has in the grown table.
-    pub(super) async fn hand_down_doubts(&mut self, place: usize, grown: &OriginTable) -> Result<()> {
+    pub(super) async fn hand_down_doubts(&mut self, index: usize, grown: &OriginTable) -> Result<()> {
+        let place = self.readers[index].place;
+        let stamp = self.readers[index].stamp.expect("its record has outgrown the table");
         let known = self.applier.run.source.tables[place].origin.clone();
         for (column, history) in grown.topic.columns.iter().enumerate() {
             let is_new =
@@ -58,7 +47,9 @@ impl TopicFollower<'_> {
                 is_doubtful = older_rows::lacks_values(self.applier.run, place, old).boxed().await?;
             }
             if is_doubtful {
-                self.topics[place].columns.suspect_older_rows(column);
+                let FollowedTopic { columns, since_doubt, readers, .. } = &mut self.topics[place];
+                columns.suspect_older_rows(&stamp, column);
+                since_doubt.begin(&self.readers[readers.clone()]);
                 // A fill ends this follower, and the doubt is stored only by a commit that moves the position.
                 self.position += 1;
             }
@@ -92,11 +83,11 @@ impl TopicFollower<'_> {
         let table = self.applier.run.source.tables[place].origin.clone();
         let FollowedTopic { records, taken, updates_to_check, .. } = &mut self.topics[place];
         let is_newer = |it: &TopicColumn| it.has_older_rows && !it.is_gone;
-        if !table.topic.columns.iter().any(is_newer) {
+        if !table.topic.columns.iter().any(|it| it.has_older_rows || it.is_gone) {
             *updates_to_check = 0;
             return Ok(());
         }
-        let Some((record, stamp)) = reader.first() else { return Ok(()) };
+        let Some((record, &stamp)) = reader.first() else { return Ok(()) };
         let has_that_row = stamp.version.log != 0
             && !stamp.version.is_snapshot
             && record.offset >= reader.taken.holes_until
@@ -108,7 +99,7 @@ impl TopicFollower<'_> {
         *updates_to_check -= 1;
         // Nothing else needs the old row, so one that cannot be read stops nothing.
         let Ok(Some(old)) = records.updated_row(record) else { return Ok(()) };
-        let last_change = taken.last_change_of(stamp);
+        let last_change = taken.last_change_of(&stamp);
         let key = old.iter().zip(&table.columns).map(|(value, it)| match it.key_place {
             Some(_) => matches!(value, SentValue::Text(_)).then(|| value.clone()),
             None => Some(SentValue::Null),
@@ -126,31 +117,65 @@ impl TopicFollower<'_> {
                 continue;
             }
             self.topics[place].updates_to_check -= UPDATES_PER_LOOK;
-            let mut wanted = key.clone();
-            wanted[column] = old[column].clone();
-            if !self.applier.has_row(place, &wanted).await? && self.applier.has_row(place, &key).await? {
-                self.topics[place].columns.suspect_older_rows(column);
+            if !self.has_value(place, &key, column, &old[column]).await? && self.applier.has_row(place, &key).await? {
+                self.topics[place].columns.suspect_older_rows(&stamp, column);
+            }
+        }
+        let FollowedTopic { columns, updates_to_check, .. } = &mut self.topics[place];
+        let dropped = columns.dropped(&stamp);
+        if dropped.is_empty() || *updates_to_check < UPDATES_PER_LOOK || columns.is_in_last_shape(&stamp, last_change) {
+            return Ok(());
+        }
+        *updates_to_check -= UPDATES_PER_LOOK;
+        let believed = old.iter().zip(new).zip(&key).map(|((old, new), key)| match is_postgres(&stamp.version) {
+            true if old != new => key.clone(),
+            _ => old.clone(),
+        });
+        self.check_heirs(place, &stamp, &key, &believed.collect(), &dropped).await
+    }
+
+    /// A column has taken another's name if the table has its `old` value in a column that seemed to be dropped.
+    async fn check_heirs(
+        &mut self,
+        place: usize,
+        stamp: &RecordStamp,
+        key: &SentRow,
+        old: &SentRow,
+        dropped: &[usize],
+    ) -> Result<()> {
+        if self.applier.has_row(place, old).await? || !self.applier.has_row(place, key).await? {
+            return Ok(());
+        }
+        for (column, value) in old.iter().enumerate() {
+            if self.has_value(place, key, column, value).await? {
+                continue;
+            }
+            for &former in dropped {
+                if self.has_value(place, key, former, value).await? {
+                    self.topics[place].columns.suspect_older_rows(stamp, column);
+                }
             }
         }
         Ok(())
     }
 
+    async fn has_value(&mut self, place: usize, key: &SentRow, column: usize, value: &SentValue) -> Result<bool> {
+        let mut wanted = key.clone();
+        wanted[column] = value.clone();
+        self.applier.has_row(place, &wanted).await
+    }
+
     /// Why a table may differ from its database's, if any may.
     pub(super) async fn warning(&mut self) -> Result<Option<String>> {
         let may_lack_values = self.applier.run.source.tables.iter().any(|it| older_rows::may_lack_values(&it.origin));
-        let is_due = |topic: &FollowedTopic| {
-            topic.snapshot.is_due
-                && topic.snapshot.has_ended
-                && self.readers[topic.readers.clone()].iter().all(|reader| reader.first().is_none())
-        };
-        let due = Vec::from_iter((0..self.topics.len()).filter(|&place| is_due(&self.topics[place])));
+        let due = Vec::from_iter((0..self.topics.len()).filter(|&place| self.is_count_due(place)));
         if !may_lack_values {
             self.lacking_values = None;
         }
         if (may_lack_values || !due.is_empty()) && self.next_search <= Instant::now() {
             let began = Instant::now();
             for place in due {
-                self.count_surplus_rows(place).boxed().await?;
+                self.count_unsent_rows(place).boxed().await?;
             }
             self.commit().await?;
             self.applier.settle().await?;
@@ -161,12 +186,25 @@ impl TopicFollower<'_> {
         let of_rows = self.topics.iter().find_map(|topic| self.warning_of_rows(topic));
         Ok(of_rows
             .or_else(|| self.lacking_values.clone())
-            .or_else(|| tables.find_map(|(topic, table)| topic.columns.warning(&table.origin))))
+            .or_else(|| tables.find_map(|(topic, table)| self.warning_of_columns(topic, &table.origin))))
+    }
+
+    fn warning_of_columns(&self, topic: &FollowedTopic, table: &OriginTable) -> Option<String> {
+        let warning = topic.columns.warning(table)?;
+        Some(match self.readers.get(topic.readers.start).filter(|_| topic.since_doubt.unsent_rows > 0) {
+            Some(reader) => {
+                format!(
+                    "{warning}. Snapshots so far lack some of the table's rows. If those were deleted, {}",
+                    reader.remedy()
+                )
+            }
+            None => warning,
+        })
     }
 
     fn warning_of_rows(&self, topic: &FollowedTopic) -> Option<String> {
         let reader = self.readers.get(topic.readers.start)?;
-        let what = match topic.snapshot.surplus_rows {
+        let what = match topic.since_restart.unsent_rows {
             _ if topic.taken.has_truncated_rows() => {
                 format!("one of the tables that share topic '{}' was truncated, and its rows remain", reader.topic)
             }
