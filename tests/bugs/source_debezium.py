@@ -153,7 +153,8 @@ def mariadbs_truncates_and_repeats_take_effect_once():
         origin.expect_mirror(client, "t")
         connect.ask("POST", "connectors/m/tasks/0/restart")
         origin.ask("INSERT INTO t VALUES (22); TRUNCATE t; INSERT INTO t SELECT seq FROM seq_30_to_9000; DELETE FROM t WHERE id > 50")
-        origin.ask("INSERT INTO t SELECT seq FROM seq_51_to_70")
+        # Without a gap, the table would have these same rows early in the first insert, and Connect might be killed then.
+        origin.ask("INSERT INTO t SELECT seq FROM seq_52_to_71")
         origin.expect_mirror(client, "t")
         connect.kill()
         connect.start()
