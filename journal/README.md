@@ -531,6 +531,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-429: A column that returns in a shared topic is wrong in silence](bugs/a-429-columns-of-a-shared-topic.md)
 - [Y-61: A snapshot of some rows ends the warning about a column](bugs/y-61-partial-snapshot-ends-a-warning.md)
 - [Y-63: Some repeated snapshots leave deleted rows with no warning](bugs/y-63-repeated-snapshot-goes-uncounted.md)
+- [A-520: An update turns an array of 600 bytes into null](bugs/a-520-array-in-a-crowded-row.md)
+- [A-521: Records with no key double a row](bugs/a-521-records-with-no-key.md)
+- [A-522: Changes from before a blocking snapshot are written over it](bugs/a-522-changes-from-before-a-snapshot.md)
+- [A-524: A last column that is renamed and retyped is null in older rows](bugs/a-524-rename-with-a-new-type.md)
+- [A-525: Some constant defaults reach older rows wrongly](bugs/a-525-constant-defaults.md)
 - [A-430: A copy of the store that has half of a file is taken for whole](bugs/a-430-half-a-file.md)
 - [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)
 - [A-432: A `REVOKE` does not hold in the past of a view that reads `information_schema`](bugs/a-432-rights-in-information-schema.md)

@@ -8,7 +8,7 @@ partitions, and Connect sends changes again. Only the last option below was buil
 | A stored version for every key, deleted ones too | Each blind write becomes a read, and deleted keys stay for ever. It cannot supply a large value from a partition that is behind, so it needs the merge as well. |
 | One high-water mark for the topic | A crash loses another tail in each partition, and those changes would be dropped as repeats. |
 | Working out a key's earlier partition from its hash | It needs the producer's partitioner, and the moment at which that saw the new partitions. |
-| **A merge, a mark for each partition, and the versions of recent keys** | Marks are exact while keys stay put. Recent keys cover a move, and can be read back from the topic, so they need not be stored. |
+| **A merge, a mark for each partition, and the versions of recent keys** | Marks are exact while keys stay put. Recent keys cover a move, and can be read back from the topic, so they need not be stored. Older ones are [looked up there](bugs/y-55-moved-key-goes-back.md). |
 
 ## What Debezium 3.8 really wrote
 
@@ -17,7 +17,7 @@ partitions, and Connect sends changes again. Only the last option below was buil
 | A change | The end of the commit before, and its own LSN. It was the same after a restart and after a crash. |
 | The first transaction, and the first snapshot | A null, and an LSN |
 | The rows of a `COPY`, and both halves of a change of key | All the same |
-| An incremental or a blocking snapshot | Two positions, with a time by Connect's clock |
+| An incremental or a blocking snapshot | The stream's two positions. A blocking one has the time of its reading, by the database's clock. |
 
 A snapshot's rows raise no mark and are never repeats: the changes that follow a blocking one may be from before it, and have its missing deletes.
 
@@ -32,10 +32,12 @@ arrived. A producer can still deliver an earlier change later than that. If its 
 | lead | outcome |
 |---|---|
 | After lost records, the advised remedy reads old records and then the snapshot | True by reading: a snapshot has no deletes, and a filtered one looks like a whole one. Every error now says to delete the topic's records first. |
-| `may_be_repeat` compares positions out of commit order | I-8. |
+| `may_be_repeat`, at `follow.rs:376` of `1cfe6aed`, compares positions out of commit order | I-8. |
 | Large values of rarer types | A-250. |
 | A column that is dropped and added again keeps its old values | Y-52, if a record lies between the two. Otherwise nothing shows it, and the manual asks for a snapshot. |
 | I-1 through the connector for MariaDB | True for a default that is changed before the next record. The first update of an older row now shows it. |
 | `ts_us`, which is Connect's clock, orders a `TRUNCATE` | No longer for PostgreSQL and MySQL. `a_truncate_takes_effect_at_its_own_place_and_once` has no such time. |
-| Real compaction, restarts of brokers, paused nodes and failovers | Cases have them: those of A-341 and A-342, `source_kafka.py` and the random test. A cut between Silt and Kafka was not tried. |
+| Real compaction, restarts of brokers, paused nodes and failovers | Cases have them: those of A-341 and A-342, `source_kafka.py` and the random test, which also cuts the broker off. |
+| `before` is taken for a whole row | I-2 and A-426. |
+| Connect's clock, at `envelope.rs:240`, decides which records are older than a column | Positions do now. The random test adds columns among crashes and copies. |
 | Debezium's crash case stopped on a busy machine | Y-20. |

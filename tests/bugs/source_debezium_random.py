@@ -2,11 +2,14 @@
 
 Every write gives its row a new `n`, and a trigger keeps every version that a row has had. Each read must show only such versions, and
 no key may go back to an earlier one, or return with the one that it had when it went. One source has the table to itself, and the
-other is a shard. Both must end equal to PostgreSQL, with no stop.
+other is a shard. Both must end equal to PostgreSQL, with no stop and no `error`.
 """
 
+import contextlib
 import os
 import random
+import signal
+import subprocess
 import threading
 import time
 
@@ -59,10 +62,13 @@ class Run:
 
     def write(self, number):
         dice = random.Random(f"{self.seed} {number}")
-        with self.origin.owner() as writer:
-            while not self.is_over.wait(0.05):
-                # The pause makes transactions commit in another order than they began. A deadlock only loses one.
-                outcome(writer, f"{random_write(dice)}; SELECT pg_sleep({dice.random() / 20}); {random_write(dice)}")
+        writer = self.origin.owner()
+        while not self.is_over.wait(0.05):
+            # The pause makes transactions commit in another order than they began. A deadlock only loses one.
+            outcome(writer, f"{random_write(dice)}; SELECT pg_sleep({dice.random() / 20}); {random_write(dice)}")
+            if writer.closed:
+                with contextlib.suppress(psycopg.Error):
+                    writer = self.origin.owner()
 
     def read(self, table):
         latest, present, client = {}, set(), self.cluster.connect()
@@ -98,6 +104,33 @@ class Run:
         self.cluster.kill(*self.cluster.nodes("query"))
         self.cluster.up()
         self.client = self.cluster.connect()
+
+    def crash_database(self):
+        self.origin.restart("immediate")
+        self.owner = self.origin.owner()
+
+    def freeze_broker(self):
+        self.broker.process.send_signal(signal.SIGSTOP)
+        time.sleep(4)
+        self.broker.process.send_signal(signal.SIGCONT)
+
+    def freeze_silt(self):
+        nodes = [self.cluster.leader(), *self.cluster.nodes("query")]
+        for number in signal.SIGSTOP, signal.SIGCONT:
+            for node in nodes:
+                self.cluster.signal(node, number)
+            time.sleep(4 * (number == signal.SIGSTOP))
+
+    def cut_off_broker(self):
+        rule = f"table inet cut {{ chain c {{ type filter hook input priority 0; tcp dport {self.broker.port} drop; }}; }}"
+        subprocess.run(["nft", rule], check=True)
+        time.sleep(4)
+        subprocess.run(["nft", "delete table inet cut"], check=True)
+
+    def drop_column(self):
+        self.migrate(f"ADD brief{len(self.done)} bool")
+        self.catch_up()
+        self.migrate(f"DROP brief{len(self.done)}")
 
     def add_partition(self):
         self.partitions += 1
@@ -144,11 +177,11 @@ class Run:
 
 STEPS = [Run.crash_connect] * 2 + [Run.add_partition] * 2
 STEPS += [Run.restart_task, Run.crash_broker, Run.crash_silt, Run.widen_key, Run.add_column, Run.pause, Run.recopy]
+MORE_STEPS = [Run.crash_database, Run.freeze_broker, Run.freeze_silt, Run.cut_off_broker, Run.drop_column, Run.add_partition, Run.crash_connect]
 
 
-@case
-def random_writes_ddl_and_faults_leave_every_read_right():
-    seed, steps = int(os.environ.get("SILT_SEED", "1")), int(os.environ.get("SILT_STEPS", len(STEPS)))
+def take_steps(choices):
+    seed, steps = int(os.environ.get("SILT_SEED", "1")), int(os.environ.get("SILT_STEPS", len(choices)))
     dice = random.Random(seed)
     with Origin() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
         run = Run(origin, broker, connect, cluster, seed)
@@ -165,7 +198,7 @@ def random_writes_ddl_and_faults_leave_every_read_right():
             run.catch_up()
             # Connect saves its position now. Without one it would make a new snapshot, and send no deletes from before that.
             run.restart_task()
-            for step in dice.sample(STEPS * (1 + (steps - 1) // len(STEPS)), steps):
+            for step in dice.sample(choices * (1 + (steps - 1) // len(choices)), steps):
                 run.done.append(step.__name__)
                 step(run)
                 time.sleep(dice.random() * 3)
@@ -184,3 +217,15 @@ def random_writes_ddl_and_faults_leave_every_read_right():
         place = dict(outcome(run.owner, "SELECT n, place FROM versions"))
         for table, id, old, new, steps_done in run.successions:
             assert place[old] < place[new], f"with seed {seed}, row {id} of {table} went back from {old} to {new} after {run.done[:steps_done]}"
+        for source in MIRRORS:
+            assert happens(lambda source=source: state(run.client, source) == ("following", None), 150), run.describe(source)
+
+
+@case
+def random_writes_ddl_and_faults_leave_every_read_right():
+    take_steps(STEPS)
+
+
+@case
+def random_pauses_cuts_and_crashes_of_the_database_leave_every_read_right():
+    take_steps(MORE_STEPS)

@@ -4,7 +4,8 @@ import json
 
 from harness import Cluster, case, happens, outcome, until
 from kafka import Broker
-from source_kafka_order import Followed, sent
+from source_debezium import LARGE_TEXT
+from source_kafka_order import TOPIC, Followed, sent
 from source_kafka_unsent import TABLE, following, snapshot
 from source_mysql import PORT
 from sources import PASSWORD, rows, state
@@ -97,3 +98,68 @@ def rows_that_go_before_a_snapshot_at_every_start_are_right_or_told_of():
         it.run("SELECT")
         happens(lambda: state(it.client)[1], 30)
         expect_right_or_told(it, "id")
+
+
+def trade_keys(kind):
+    script = f"CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t SELECT id, id || {LARGE_TEXT} FROM generate_series(1000, 1999) id"
+    with following(script) as it:
+        it.run("SELECT")
+        it.owner.execute("INSERT INTO signals VALUES ('1', 'execute-snapshot', %s)", [json.dumps({"type": kind, "data-collections": ["public.t"]})])
+        for id in range(1000, 2000, 2):
+            moves = (id, 0), (id + 1, id), (0, id + 1)
+            it.owner.execute("".join(f"UPDATE t SET id = {new} WHERE id = {old};" for old, new in moves) + "SELECT pg_sleep(0.01)")
+        it.run("SELECT")
+        expect_right_or_told(it, "id, left(note, 4)")
+        return state(it.client)[1]
+
+
+@case
+def rows_that_trade_keys_during_a_snapshot_are_right_or_told_of():
+    """A-522"""
+    trade_keys("blocking")
+
+
+@case
+def rows_that_trade_keys_during_a_snapshot_are_right_or_told_of_control():
+    assert not (error := trade_keys("incremental")), error
+
+
+def read_row(note, position, read_at):
+    record = sent(position, 0, 1, "r", time=read_at, note=note)
+    value = json.loads(record["value"])
+    value["source"]["snapshot"] = "last"
+    return record | {"value": json.dumps(value)}
+
+
+@case
+def a_row_does_not_go_back_after_a_blocking_snapshot():
+    """A-522. Debezium gives this order if changes are made between the signal and the reading."""
+    with Broker() as broker, Cluster() as cluster:
+        it, producer = Followed(broker, cluster, 1), broker.producer()
+        it.take(sent(1, 0, 1, note="a"), read_row("c", 2, read_at=10))
+        broker.send(TOPIC, sent(3, 0, 1, note="b"), producer=producer)
+        assert not happens(lambda: outcome(it.client, "SELECT note FROM t") == [("b",)], 2), "the row has gone back"
+        it.take(sent(4, 0, 1, note="c"), sent(5, 0, 2, note="not in the snapshot"))
+        it.expect_of_a_copy_too((1, "c"), (2, "not in the snapshot"))
+
+
+@case
+def a_moved_row_whose_key_is_used_again_before_a_snapshot_is_right_or_told_of():
+    """A-522"""
+    with following(f"CREATE TABLE busy (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'old' || {LARGE_TEXT})") as it:
+        asked = json.dumps({"type": "blocking", "data-collections": ["public.t"]})
+        it.run(f"""INSERT INTO signals VALUES ('1', 'execute-snapshot', '{asked}'); INSERT INTO busy SELECT generate_series(1, 20000);
+            UPDATE t SET id = 2 WHERE id = 1; INSERT INTO t VALUES (1, 'new' || {LARGE_TEXT})""")
+        it.run("SELECT")
+        expect_right_or_told(it, "id, left(note, 3)")
+        it.mend("id, left(note, 3)")
+
+
+@case
+def a_row_does_not_go_back_after_a_blocking_snapshot_though_debezium_stalls():
+    """A-522"""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 1)
+        it.take(sent(1, 0, 1, note="a"), read_row("c", 2, read_at=10))
+        broker.send(TOPIC, sent(3, 0, 1, note="b"))
+        assert not happens(lambda: outcome(it.client, "SELECT note FROM t") == [("b",)], 40), "the row has gone back"

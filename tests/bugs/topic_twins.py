@@ -108,6 +108,14 @@ def a_serial_leaves_no_trace_control():
 
 
 @case
+def the_defaults_of_some_types_leave_no_trace_control():
+    """A-525"""
+    defaults = {"numeric": "0", "int[]": "'{1,2}'", "bytea": "'a'", "inet": "'10.0.0.1'", "timestamptz": "'infinity'"}
+    added = (", ".join(f"ADD c{at} {kind} DEFAULT {value if is_given else 'NULL'}" for at, (kind, value) in enumerate(defaults.items())) for is_given in (True, False))
+    expect_twins(*(migration(f"ALTER TABLE t {columns}", f"5, 5, {', '.join(defaults.values())}") for columns in added))
+
+
+@case
 def a_function_as_a_default_leaves_no_trace_control():
     """A-258"""
     added = "ALTER TABLE t ADD v text DEFAULT {}, ADD f float8 DEFAULT {}, ADD j jsonb DEFAULT {}"

@@ -142,6 +142,8 @@ impl SentChange {
 const NEVER_LARGE_BYTES: usize = 100;
 /// Where Debezium usually has a stand-in, a null is doubted only after a value that would take half of such a row.
 const SURELY_LARGE_BYTES: usize = 1000;
+/// Or after one that would take most of it, with those values that PostgreSQL need not have moved out first.
+const CROWDED_ROW_BYTES: usize = 1500;
 
 /// Debezium has one for these arrays, but not for others that look the same in a record, such as those of enums or addresses.
 fn usually_has_stand_in(ty: ColumnType) -> bool {
@@ -202,9 +204,13 @@ impl MirrorChanges {
         ))
     }
 
-    fn check_truly_null(&self, column: usize, old_value: &[u8]) -> Result<()> {
-        let is_likely_null = usually_has_stand_in(self.origin.columns[column].held_as);
-        if old_value.len() <= if is_likely_null { SURELY_LARGE_BYTES } else { NEVER_LARGE_BYTES } {
+    /// `old_row` has the bytes of each value that the row had.
+    fn check_truly_null(&self, column: usize, old_value: &[u8], old_row: impl Iterator<Item = usize>) -> Result<()> {
+        let kept_bytes: usize = old_row.filter(|&bytes| bytes <= 2 * old_value.len()).sum();
+        let is_likely_null = usually_has_stand_in(self.origin.columns[column].held_as)
+            && old_value.len() <= SURELY_LARGE_BYTES
+            && kept_bytes <= CROWDED_ROW_BYTES;
+        if is_likely_null || old_value.len() <= NEVER_LARGE_BYTES {
             return Ok(());
         }
         Err(cannot_follow(format!(
@@ -246,7 +252,12 @@ impl MirrorChanges {
                 SentValue::NullOrUnchanged => {
                     out.set(column, None)?;
                     if let Some(Datum::Bytes(old_value)) = stored.get(out.targets[column]) {
-                        self.check_truly_null(column, old_value)?;
+                        let bytes = |value: &Datum<'_>| match value {
+                            Datum::Null => 0,
+                            Datum::Bytes(bytes) => bytes.len(),
+                            _ => size_of::<u64>(),
+                        };
+                        self.check_truly_null(column, old_value, stored.iter().map(bytes))?;
                     }
                 }
             }
@@ -276,14 +287,18 @@ impl MirrorChanges {
             Some(None) if !values.contains(&SentValue::Unchanged) => None,
             Some(None) => return Err(self.row_is_missing()),
             Some(Some(replaced)) => {
-                for (column, (new, old)) in values.iter_mut().zip(replaced.values).enumerate() {
+                for (column, (new, old)) in values.iter_mut().zip(replaced.values.iter().cloned()).enumerate() {
                     match (&*new, old) {
                         (SentValue::Unchanged, SentValue::Null) if !self.origin.topic.name.is_empty() => {
                             return Err(self.value_is_missing(column));
                         }
                         (SentValue::Unchanged, old) | (SentValue::NullOrUnchanged, old @ SentValue::Null) => *new = old,
                         (SentValue::NullOrUnchanged, SentValue::Text(old_value)) => {
-                            self.check_truly_null(column, &old_value)?;
+                            self.check_truly_null(
+                                column,
+                                &old_value,
+                                replaced.values.iter().map(SentValue::text_bytes),
+                            )?;
                             *new = SentValue::Null;
                         }
                         _ => {}

@@ -15,7 +15,7 @@ use silt_core::{ColumnType, Result};
 
 use super::batches::{KafkaRecord, KeyChangeHalf};
 use super::json::{ConnectSchema, JsonMembers, no_envelope, parse, text_of, unwrapped};
-use super::shapes::{self, DeclaredColumn, Forerunner};
+use super::shapes::{self, DeclaredColumn, Forerunner, KEY_REMEDY};
 use super::stamp::{RecordStamp, compare_at_best, hash_of, is_postgres};
 use super::values::{SentSpelling, is_blank, is_rough_interval, is_unavailable, may_lack_stand_in};
 use crate::postgres::describe::FoundTable;
@@ -154,7 +154,9 @@ impl TopicReader {
             ("d", ..) if let Some(key) = self.key_row(record, Some(&spellings))? => Ok(TopicChange::Delete(key)),
             ("d", Some(before), _) => self.row(&parse(before.get())?, &spellings, false, None).map(TopicChange::Delete),
             ("c" | "r" | "u", before, Some(after)) => {
-                self.key(record)?;
+                // Nothing would keep such a row's changes in order, or remove it when its key changes.
+                self.key(record)?.ok_or_else(|| cannot_follow(format!("it has no key: {KEY_REMEDY}. Then delete the topic's records, have Debezium make a new snapshot, and run \
+                         ALTER SOURCE with RECOPY TABLE")))?;
                 let is_update = op == "u" || record.half == Some(KeyChangeHalf::Create);
                 let mut row = self.row(&after, &spellings, is_update, Some(version))?;
                 if is_update && (version.log == 0 || is_postgres(version)) {

@@ -23,7 +23,8 @@ use silt_core::{Result, TableId};
 use super::partition::PartitionReader;
 use super::position::PutOffChanges;
 use super::stamp::{
-    RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres, precedes, sort_key,
+    READING_MICROS, RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres,
+    precedes, read_at_micros, sort_key,
 };
 use crate::run::cannot_follow;
 
@@ -36,6 +37,8 @@ const TABLES: i32 = -3;
 const PARTIAL_TRUNCATES: i32 = -4;
 /// This has a mark once a snapshot of the table has reached its end, or has been incremental.
 const SNAPSHOT_ENDS: i32 = -5;
+/// These have the last snapshot of one reading, unless that was the first thing in its log.
+const LATER_SNAPSHOTS: i32 = -6;
 const MAX_MARKS: usize = 30_000;
 /// A partition that has got none of so many keys for each partition was not in use.
 const KEYS_FOR_EVERY_PARTITION: usize = 40;
@@ -403,6 +406,9 @@ impl TakenChanges {
         if stamp.ends_snapshot || (version.is_snapshot && !stamp.is_of_one_read) {
             self.set_flag(SNAPSHOT_ENDS);
         }
+        if version.is_snapshot && stamp.is_of_one_read {
+            self.note_reading(version);
+        }
         match stamp.kind {
             RecordKind::Truncate => {
                 self.remove_marks(|(partition, _)| [TABLES, PARTIAL_TRUNCATES].contains(&partition));
@@ -425,6 +431,23 @@ impl TakenChanges {
                 }
             }
         }
+    }
+
+    fn note_reading(&mut self, row: &ChangeVersion) {
+        let of = (LATER_SNAPSHOTS, row.log);
+        let is_later = self.marks.contains_key(&of)
+            || self.latest_micros.contains_key(&row.log)
+            || self.mark(SNAPSHOTS, row.log).is_some_and(|earlier| earlier.position != row.position);
+        if is_later && row.log != 0 && read_at_micros(row) > 0 {
+            self.marks.entry(of).or_default().latest_micros = read_at_micros(row);
+            self.uncommitted.insert(of);
+        }
+    }
+
+    /// Whether this is a change that an earlier snapshot may have had already.
+    pub fn is_replayed(&self, version: &ChangeVersion) -> bool {
+        let reading = self.marks.get(&(LATER_SNAPSHOTS, version.log)).filter(|_| !version.is_snapshot);
+        reading.is_some_and(|it| version.changed_at_micros <= it.latest_micros.saturating_add(READING_MICROS))
     }
 
     fn note_key(&mut self, stamp: &RecordStamp) {

@@ -18,6 +18,8 @@ use super::values::SentSpelling;
 use crate::postgres::describe::{FoundTable, in_key};
 use crate::run::{SourceRun, cannot_follow};
 
+pub(super) const KEY_REMEDY: &str = "give the database's table a primary key, or set Debezium's message.key.columns";
+
 pub(super) struct DeclaredColumn {
     pub name: String,
     pub spelling: SentSpelling,
@@ -65,7 +67,7 @@ impl DeclaredColumn {
     fn new(schema: ConnectSchema) -> Self {
         let (spelling, ty) = SentSpelling::declared(&schema);
         let mut text = Vec::new();
-        let default = schema.default.and_then(|json| spelling.write(json.get(), &mut text).ok());
+        let default = schema.default.and_then(|json| spelling.write_default(json.get(), &mut text).ok());
         let default = default.and_then(|()| String::from_utf8(text).ok()).filter(|text| !stands_for_function(ty, text));
         Self {
             name: schema.field,
@@ -231,16 +233,20 @@ fn predecessor(
     let after_neighbor = (0..at).rev().find_map(|earlier| Some(place_of(&declared[earlier])? + at - earlier));
     let new = &declared[at];
     let is_alike = |held: ColumnType| new.ty.widens_to(held) || held.widens_to(new.ty);
+    // A migration may well convert these as it renames them.
+    let is_akin = |held: ColumnType| [is_number, is_instant].iter().any(|is_kind| is_kind(held) && is_kind(new.ty));
     let from_there = live.iter().skip(after_neighbor.unwrap_or(at)).map(|&(old, (column, _))| (old, column));
     let vanished = from_there.take_while(|(_, column)| declared.iter().all(|it| it.name != column.name));
-    let (dropped_before, (old, column)) = vanished.enumerate().find(|(_, (_, column))| is_alike(column.held_as))?;
+    let (dropped_before, (old, column)) =
+        vanished.enumerate().find(|(_, (_, column))| is_alike(column.held_as) || is_akin(column.held_as))?;
+    let is_in_its_place = dropped_before == 0 && is_alike(column.held_as);
     // PostgreSQL adds columns only at the end.
     let next = declared.iter().enumerate().skip(at).find_map(|(later, sent)| Some((later, place_of(sent)?)));
     let is_amid_others = next.is_some_and(|(later, place)| place + at == after_neighbor.unwrap_or(at) + later);
     let was_there = is_postgres(version) && (is_amid_others || (new.is_unchanged && live.len() == declared.len()));
     let former = forerunner.and_then(|it| it.columns.iter().find(|former| former.name == column.name));
     let succession = match former {
-        Some(_) if was_there && dropped_before == 0 && forerunner.is_some_and(|it| it.is_of_same_task_run) => {
+        Some(_) if was_there && is_in_its_place && forerunner.is_some_and(|it| it.is_of_same_task_run) => {
             Succession::Renamed
         }
         _ if forerunner.is_some_and(|it| it.is_topic_shared) => Succession::Unknown,
@@ -339,10 +345,17 @@ fn converts(sent: ColumnType, chosen: ColumnType) -> bool {
     }
 }
 
+fn is_number(ty: ColumnType) -> bool {
+    matches!(ty, ColumnType::Real | ColumnType::Double) || ty.widens_to(ColumnType::AnyNumeric)
+}
+
+fn is_instant(ty: ColumnType) -> bool {
+    matches!(ty, ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz)
+}
+
 /// A type that holds the values of both, or else refuses them, and changes none.
 fn holder(held: ColumnType, sent: ColumnType) -> Option<ColumnType> {
     use ColumnType::*;
-    let is_number = |ty: ColumnType| matches!(ty, Real | Double) || ty.widens_to(AnyNumeric);
     match (held, sent) {
         (Array(_), Array(_)) => holder(held.item(), sent.item()).map(ColumnType::array),
         _ if sent.widens_to(held) => Some(held),

@@ -22,6 +22,8 @@ use super::json::{JsonText, parse};
 const POSTGRES: u32 = 1;
 const MYSQL: u32 = 2;
 const GTID_NUMBER_BITS: u32 = 48;
+/// A snapshot may see the commits of so long after its own time. MySQL's times are whole seconds.
+pub(super) const READING_MICROS: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) enum RecordKind {
@@ -200,6 +202,11 @@ impl EnvelopeSource<'_> {
 
 pub(super) fn is_postgres(version: &ChangeVersion) -> bool {
     version.log & POSTGRES != 0
+}
+
+/// When a snapshot of one reading was made, by the database's clock. MySQL's passes through a time zone, which may be set wrongly.
+pub(super) fn read_at_micros(row: &ChangeVersion) -> u64 {
+    if is_postgres(row) { row.changed_at_micros } else { row.changed_at_micros.min(row.sent_at_micros) }
 }
 
 /// Sorts the changes of one log. Times matter only where positions are equal.

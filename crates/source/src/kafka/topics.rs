@@ -17,7 +17,7 @@ use super::batches::KafkaRecord;
 use super::cluster::{EARLIEST, KafkaCluster};
 use super::json::{ConnectSchema, JsonMembers, parse, unwrapped};
 use super::samples::{self, RecordRange};
-use super::shapes::{self, DeclaredColumn};
+use super::shapes::{self, DeclaredColumn, KEY_REMEDY};
 use crate::address::OriginAddress;
 use crate::columns::create_mirror;
 use crate::run::cannot_follow;
@@ -185,11 +185,8 @@ fn bare_table(topic: &str) -> OriginTable {
 
 fn key_of(record: &KafkaRecord) -> Result<JsonMembers<'_>> {
     let key: Option<JsonMembers> = parse(unwrapped(record.key.as_deref().unwrap_or(b"null"))?.1)?;
-    key.filter(|key| !key.0.is_empty()).ok_or_else(|| {
-        cannot_follow(
-            "its records have no usable key: give their table a primary key, or set Debezium's message.key.columns",
-        )
-    })
+    key.filter(|key| !key.0.is_empty())
+        .ok_or_else(|| cannot_follow(format!("its records have no usable key: {KEY_REMEDY}")))
 }
 
 fn adopt(table: &mut OriginTable, mirror: &Table, shard_column: Option<&str>) -> Result<()> {

@@ -197,6 +197,16 @@ impl SentSpelling {
         Ok(())
     }
 
+    /// As a column's default, an infinity overflows in other ways.
+    pub fn write_default(&self, json: &str, out: &mut Vec<u8>) -> Result<()> {
+        match (self, json) {
+            (Self::Days, "169560311") => self.write_number(INFINITE_DAY, out),
+            (Self::Days, "-170999002") => self.write_number(MINUS_INFINITE_DAY, out),
+            (Self::Timestamp { .. }, "-9223372036853775810") => self.write_number(i64::MAX, out),
+            _ => self.write(json, out),
+        }
+    }
+
     fn write_number(&self, number: i64, out: &mut Vec<u8>) -> Result<()> {
         let misfit = || cannot_follow(format!("{number} is not of its type, or is out of range"));
         match (self, number) {

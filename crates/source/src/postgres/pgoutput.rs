@@ -19,6 +19,10 @@ pub(crate) enum SentValue {
 }
 
 impl SentValue {
+    pub fn text_bytes(&self) -> usize {
+        if let Self::Text(text) = self { text.len() } else { 0 }
+    }
+
     pub fn needs_old_row(&self) -> bool {
         matches!(self, Self::Unchanged | Self::NullOrUnchanged)
     }

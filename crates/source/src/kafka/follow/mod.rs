@@ -3,6 +3,7 @@
 mod census;
 mod order;
 mod pairs;
+mod replays;
 mod warnings;
 
 use std::collections::BTreeMap;
@@ -83,6 +84,8 @@ struct FollowedTopic {
     has_positions: bool,
     readers: Range<usize>,
     partitions_counted_at: Option<Instant>,
+    /// It is set if its last change is open, and is part of a [replay](replays).
+    replay_deadline: Option<Instant>,
 }
 
 pub(super) struct TopicFollower<'a> {
@@ -97,6 +100,7 @@ pub(super) struct TopicFollower<'a> {
     position: u64,
     changes_per_commit: Option<usize>,
     open_changes: usize,
+    open_bytes: u64,
     /// Those of the open changes that belong to a copy.
     copied_rows: u64,
     /// The reader and the offset of the record that is being written.
@@ -126,6 +130,7 @@ impl<'a> TopicFollower<'a> {
             since_doubt: memory.since_doubt,
             updates_to_check: CHECKED_UPDATES,
             partitions_counted_at: None,
+            replay_deadline: None,
             readers: first_reader(place)..first_reader(place + 1),
         });
         Self {
@@ -138,6 +143,7 @@ impl<'a> TopicFollower<'a> {
             waiting: WaitingHalves::default(),
             changes_per_commit,
             open_changes: 0,
+            open_bytes: 0,
             copied_rows: 0,
             suspect: None,
             lacking_values: None,
@@ -161,6 +167,7 @@ impl<'a> TopicFollower<'a> {
             let is_idle = !self.applier.is_committing();
             let has_news = self.readers.iter().any(PartitionReader::has_news);
             let next_commit = self.applier.last_commit + self.applier.run.node.commit_interval();
+            let next_commit = self.replay_deadline().unwrap_or(next_commit);
             if is_idle && !has_news {
                 self.applier.run.note_current(self.current_at());
             } else if is_idle && next_commit <= Instant::now() {
@@ -278,6 +285,8 @@ impl<'a> TopicFollower<'a> {
             self.applier.settle().await?;
         }
         self.open_changes = 0;
+        self.open_bytes = 0;
+        self.topics.iter_mut().for_each(|topic| topic.replay_deadline = None);
         let rows = std::mem::take(&mut self.copied_rows);
         self.applier.run.progress(|progress| progress.rows_copied += rows);
         metrics::counter!("silt_source_rows_copied_total").increment(rows);
@@ -537,9 +546,10 @@ impl<'a> TopicFollower<'a> {
     }
 
     async fn write(&mut self, place: usize, change: SentChange) -> Result<()> {
-        let size = |value: &SentValue| 8 + if let SentValue::Text(text) = value { text.len() } else { 0 };
-        let bytes = change.old.iter().chain(&change.new).flatten().map(size).sum();
+        let size = |value: &SentValue| 8 + value.text_bytes();
+        let bytes: usize = change.old.iter().chain(&change.new).flatten().map(size).sum();
         self.open_changes += 1;
+        self.open_bytes += bytes as u64;
         self.copied_rows += u64::from(self.applier.run.source.tables[place].state != MirrorState::Following);
         self.applier.change(place, change, bytes).await
     }

@@ -71,7 +71,8 @@ impl TopicFollower<'_> {
                 Turn::Ends(ending) => return Ok(Some(ending)),
             }
             self.waiting.0.remove(&index);
-            if self.applier.is_full || self.changes_per_commit.is_some_and(|most| self.open_changes >= most) {
+            let is_full = self.applier.is_full && self.replay_deadline().is_none();
+            if is_full || self.changes_per_commit.is_some_and(|most| self.open_changes >= most) {
                 self.commit().boxed().await?;
             }
             self.suspect = None;

@@ -106,6 +106,7 @@ impl TopicFollower<'_> {
         self.check_delete(deleting, created.as_ref()).await?;
         let old = self.take_half(deleting)?;
         let new = self.take_half(creating)?;
+        self.doubt_moved_values(place, &own.stamp, &new);
         self.write(place, SentChange::new(Some(old), Some(new))).await?;
         Ok(if partner == index { Turn::Done } else { Turn::Met(partner) })
     }

@@ -28,6 +28,7 @@ impl TopicFollower<'_> {
         if matches!(stamp.kind, RecordKind::Upsert | RecordKind::Delete) {
             columns.note(&self.applier.run.source.tables[place].origin, &records.sent_columns, stamp);
             self.note_in_censuses(index, stamp);
+            self.note_replay(index, stamp);
         }
     }
 
@@ -172,7 +173,10 @@ impl TopicFollower<'_> {
         if !may_lack_values {
             self.lacking_values = None;
         }
-        if (may_lack_values || !due.is_empty()) && self.next_search <= Instant::now() {
+        if (may_lack_values || !due.is_empty())
+            && self.next_search <= Instant::now()
+            && self.replay_deadline().is_none()
+        {
             let began = Instant::now();
             for place in due {
                 self.count_unsent_rows(place).boxed().await?;

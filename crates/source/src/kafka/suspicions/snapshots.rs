@@ -17,13 +17,12 @@ use crate::kafka::cluster::{EARLIEST, KafkaCluster};
 use crate::kafka::envelope::TopicReader;
 use crate::kafka::partition::PartitionReader;
 use crate::kafka::samples::{self, RecordRange};
-use crate::kafka::stamp::{RecordKind, RecordStamp, compare_at_best};
+use crate::kafka::stamp::{READING_MICROS, RecordKind, RecordStamp, compare_at_best, read_at_micros};
 
 /// So many keys can be told apart.
 const MAX_KEYS: u64 = 100_000;
-/// A delete comes after a snapshot that lacks its row only if it was made before that was read. But two clocks tell those times.
-const USUAL_SKEW_MICROS: u64 = 1_000_000;
-const MAX_SKEW_MICROS: u64 = 600_000_000;
+/// A delete comes after a snapshot that lacks its row only if it was made before that was read. This allows for a slow reading.
+const SLOW_READING_MICROS: u64 = 600_000_000;
 
 #[derive(Default)]
 pub(in crate::kafka) struct RowCensus {
@@ -32,8 +31,8 @@ pub(in crate::kafka) struct RowCensus {
     starts: Vec<u64>,
     /// That of its latest snapshot that reads all its rows at once.
     position: u64,
-    /// When the first of those was sent, or the latest row of an incremental one.
-    read_by_micros: u64,
+    /// When that was read, or the latest row of an incremental one.
+    reading_micros: u64,
     rows: u64,
     /// Changes, and the rows of other snapshots.
     other_records: u64,
@@ -49,13 +48,13 @@ impl RowCensus {
     pub fn take_from(stored: &mut BTreeMap<String, u64>, table: TableId, name: &str) -> Self {
         let stored = StoredNumbers::take_from(stored, format!("{} {name} ", table.0));
         let mut numbers = stored.committed.iter().copied();
-        let [position, read_by_micros, rows, other_records, ended, due, unsent_rows, task_run] =
+        let [position, reading_micros, rows, other_records, ended, due, unsent_rows, task_run] =
             std::array::from_fn(|_| numbers.next().unwrap_or(0));
         Self {
             starts: numbers.collect(),
             stored,
             position,
-            read_by_micros,
+            reading_micros,
             rows,
             other_records,
             has_ended: ended > 0,
@@ -66,10 +65,10 @@ impl RowCensus {
     }
 
     pub fn take_uncommitted(&mut self) -> Vec<(String, u64)> {
-        let Self { position, read_by_micros, rows, other_records, has_ended, is_due, unsent_rows, task_run, .. } =
+        let Self { position, reading_micros, rows, other_records, has_ended, is_due, unsent_rows, task_run, .. } =
             *self;
         let numbers =
-            [position, read_by_micros, rows, other_records, has_ended.into(), is_due.into(), unsent_rows, task_run];
+            [position, reading_micros, rows, other_records, has_ended.into(), is_due.into(), unsent_rows, task_run];
         self.stored.replace([&numbers, &self.starts[..]].concat())
     }
 
@@ -130,7 +129,7 @@ impl RowCensus {
             return;
         }
         if version.is_snapshot && !self.has(stamp) {
-            self.read_by_micros = version.sent_at_micros;
+            self.reading_micros = read_at_micros(version);
         }
         if self.has(stamp) {
             self.rows += 1;
@@ -142,10 +141,10 @@ impl RowCensus {
         }
         self.has_ended |= stamp.ends_snapshot;
         self.is_due |= version.is_snapshot;
-        let micros_after_reading = version.changed_at_micros.saturating_sub(self.read_by_micros);
-        if stamp.kind == RecordKind::Delete && micros_after_reading < MAX_SKEW_MICROS && self.can_be_read_back() {
+        let micros_after_reading = version.changed_at_micros.saturating_sub(self.reading_micros);
+        if stamp.kind == RecordKind::Delete && micros_after_reading <= SLOW_READING_MICROS && self.can_be_read_back() {
             self.is_due = true;
-            self.unsent_rows = self.unsent_rows.saturating_sub((micros_after_reading < USUAL_SKEW_MICROS).into());
+            self.unsent_rows = self.unsent_rows.saturating_sub((micros_after_reading <= READING_MICROS).into());
         }
     }
 

@@ -1,0 +1,71 @@
+"""Values that a real Debezium sends in a misleading form, or not at all."""
+
+from debezium_cases import PLAIN, after, captured
+from harness import case, happens
+from sources import rows, state
+
+
+def update_in_a_wide_row(labels, change):
+    """With 150 labels the row has over 2 kB, and PostgreSQL moves out the array, which is its largest value."""
+    every = ", ".join(f"'{a}{b}'" for a in "ABCDEFGHIJKLMNOP" for b in "ABCDEFGHIJKLMNOP")
+    some = f"(SELECT array_agg(c) FROM (SELECT c FROM unnest(enum_range(NULL::country)) c ORDER BY md5(c::text) LIMIT {labels}) v)"
+    text = "(SELECT string_agg(md5(x::text), '') FROM generate_series(1, 16) x)"
+    script = f"""CREATE TYPE country AS ENUM ({every}); CREATE TABLE t (id int PRIMARY KEY, n int, ships_to country[], a text, b text, c text);
+        INSERT INTO t SELECT 1, 0, {some}, {text}, {text}, {text}"""
+    with captured(script) as (owner, client, _):
+        after(f"UPDATE t SET {change}", owner, client, "(SELECT n, cardinality(ships_to) FROM t) v")
+        return state(client)[1]
+
+
+@case
+def an_update_keeps_an_array_of_600_bytes():
+    """A-520"""
+    update_in_a_wide_row(150, "n = 1")
+
+
+@case
+def an_update_keeps_an_array_of_600_bytes_control():
+    assert not (error := update_in_a_wide_row(30, "ships_to = NULL")), error
+
+
+def change_an_id(key):
+    script = f"{PLAIN.replace('PRIMARY KEY', key)}; ALTER TABLE t REPLICA IDENTITY FULL"
+    with captured(script, table="CREATE TABLE t (id int PRIMARY KEY, n int)") as (owner, client, _):
+        after("UPDATE t SET id = 10 WHERE id = 1", owner, client)
+
+
+@case
+def records_with_no_key_do_not_double_a_row():
+    """A-521"""
+    change_an_id("NOT NULL")
+
+
+@case
+def records_with_no_key_do_not_double_a_row_control():
+    change_an_id("PRIMARY KEY")
+
+
+@case
+def a_column_that_is_renamed_and_retyped_is_right_or_told_of():
+    """A-524"""
+    with captured(f"{PLAIN}; ALTER TABLE t ADD created timestamp; UPDATE t SET created = '2020-01-02'") as (owner, client, _):
+        after("UPDATE t SET n = 1", owner, client)
+        migration = "ALTER TABLE t RENAME created TO created_at; ALTER TABLE t ALTER created_at TYPE timestamptz"
+        after(f"{migration}; UPDATE t SET n = 2 WHERE id = 1", owner, client, "(SELECT id, created_at FROM t) v")
+
+
+@case
+def older_rows_get_a_default_of_infinity():
+    """A-525"""
+    kinds = [f"{kind} DEFAULT '{sign}infinity'" for kind in ("timestamp", "date") for sign in ("", "-")]
+    with captured(PLAIN) as (owner, client, _):
+        for at, kind in enumerate(kinds):
+            owner.execute(f"ALTER TABLE t ADD c{at} {kind}; UPDATE t SET n = 0 WHERE id = 1")
+            assert happens(lambda: rows(client, "t") == rows(owner, "t"), 60), f"it is {state(client)}, and has {rows(client, 't')}"
+
+
+@case
+def older_rows_get_the_default_of_a_plain_numeric():
+    """A-525"""
+    with captured(PLAIN) as (owner, client, _):
+        after("ALTER TABLE t ADD v numeric DEFAULT 0; UPDATE t SET n = 0 WHERE id = 1", owner, client)
