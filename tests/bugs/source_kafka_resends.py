@@ -191,3 +191,25 @@ def a_copy_takes_the_repeats_whose_first_records_compaction_has_removed():
         client.execute(create(broker.address, ", ".join(map(repr, [TOPIC, *tables[1:]]))))
         until(lambda: state(client)[0] != "copying")
         assert (found := outcome(client, "SELECT count(*) FROM t")) == [(5999,)], f"it is {state(client)}, and has {found} rows"
+
+
+@case
+def a_transaction_of_mysql_that_is_sent_again_takes_effect_once():
+    """A-526"""
+
+    def logged(place, id, op, note=None):
+        source = {"name": "db", "file": "binlog.000001", "pos": place, "row": 0, "gtid": "0-1-7", "ts_ms": 1000}
+        after = None if op == "d" else {"id": id, "note": note}
+        return sent(1, id % 2, id) | {"value": json.dumps({"before": None, "after": after, "source": source, "op": op})}
+
+    changes = logged(100, 2, "c"), logged(200, 1, "u", "one"), logged(300, 2, "d"), logged(400, 1, "u", "two")
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        it.take(*changes)
+        for _ in "at once", "after a restart":
+            it.take(*changes[:2])
+            assert (found := outcome(it.client, "TABLE t")) == [(1, "two")], f"the table has gone back to {found}"
+            it.alter("RESUME")
+        # A replica has taken over, and its log has another change of the transaction at that place.
+        it.take(logged(200, 1, "u", "three"))
+        it.expect_of_a_copy_too((1, "three"))

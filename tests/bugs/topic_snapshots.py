@@ -87,7 +87,7 @@ def rows_of_mariadb_that_go_before_a_repeated_snapshot_are_told_of():
 
 
 @case
-def rows_that_go_before_a_snapshot_at_every_start_are_right_or_told_of():
+def rows_that_go_before_a_snapshot_at_every_start_are_right_or_told_of_control():
     """Y-63"""
     with following(TABLE, {"snapshot.mode": "always"}) as it:
         it.run("SELECT", "SELECT")

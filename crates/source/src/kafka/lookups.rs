@@ -35,9 +35,15 @@ struct BackwardReading<'a> {
     first: Option<ChangeVersion>,
 }
 
-fn changed_key(stamp: &RecordStamp, log: u32) -> Option<u64> {
-    let is_change = matches!(stamp.kind, RecordKind::Upsert | RecordKind::Delete) && !stamp.version.is_snapshot;
-    stamp.key.filter(|_| is_change && stamp.version.log == log)
+fn is_change_in(log: u32, stamp: &RecordStamp) -> bool {
+    matches!(stamp.kind, RecordKind::Upsert | RecordKind::Delete)
+        && !stamp.version.is_snapshot
+        && stamp.version.log == log
+}
+
+/// A fingerprint is looked up as if it were another key.
+fn names(stamp: &RecordStamp) -> impl Iterator<Item = u64> {
+    stamp.key.into_iter().chain(stamp.fingerprint)
 }
 
 /// Looks up the key of `next`, and those of the other old changes of its log that the topic's `readers` are coming to.
@@ -50,12 +56,12 @@ pub(super) async fn find_keys(
     next: &RecordStamp,
 ) -> Result<LookedUpKeys> {
     let log = next.version.log;
-    let mut latest = HashMap::from_iter(next.key.map(|key| (key, None)));
+    let mut latest = HashMap::from_iter(names(next).map(|name| (name, None)));
     let mut since = next.version;
     let want = |_, record: &KafkaRecord| {
         let stamp = records.stamp(record);
-        if let Some(key) = changed_key(&stamp, log).filter(|_| !taken.is_later_in_time(&stamp.version)) {
-            latest.insert(key, None);
+        if is_change_in(log, &stamp) && !taken.is_later_in_time(&stamp.version) {
+            latest.extend(names(&stamp).map(|name| (name, None)));
             if precedes(&stamp.version, &since) {
                 since = stamp.version;
             }
@@ -85,14 +91,16 @@ pub(super) async fn find_keys(
             if stamp.version.log != 0 {
                 reading.first.get_or_insert(stamp.version);
             }
-            if let Some(key) = changed_key(&stamp, log) {
+            if is_change_in(log, &stamp) {
                 reading.has_met_mark |= !precedes(&stamp.version, &reading.mark);
                 let was_taken = !precedes(&reading.mark, &stamp.version)
                     && !reading.reader.passes_over(record.offset, &stamp, true);
-                if let Some(last) = latest.get_mut(&key).filter(|_| was_taken)
-                    && last.is_none_or(|last| precedes(&last, &stamp.version))
-                {
-                    *last = Some(stamp.version);
+                for name in names(&stamp).filter(|_| was_taken) {
+                    if let Some(last) = latest.get_mut(&name)
+                        && last.is_none_or(|last| precedes(&last, &stamp.version))
+                    {
+                        *last = Some(stamp.version);
+                    }
                 }
             }
             ControlFlow::Continue(())

@@ -24,7 +24,7 @@ use super::partition::PartitionReader;
 use super::position::PutOffChanges;
 use super::stamp::{
     READING_MICROS, RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres,
-    precedes, read_at_micros, sort_key,
+    may_be_the_rest, precedes, read_at_micros, sort_key,
 };
 use crate::run::cannot_follow;
 
@@ -274,7 +274,7 @@ impl TakenChanges {
             _ if stamp.kind == RecordKind::Truncate => self.judge_truncate(version),
             _ if version.is_snapshot && self.restarts_snapshot(stamp) => RecordVerdict::SnapshotRestarts,
             Some(key) if version.is_snapshot => self.judge_snapshot_row(key, version, own),
-            Some(key) if is_ordered && !is_later_in_time => self.judge_change(key, version, reader),
+            Some(key) if is_ordered && !is_later_in_time => self.judge_change(key, stamp, reader),
             _ => RecordVerdict::New,
         })
     }
@@ -347,33 +347,50 @@ impl TakenChanges {
         }
     }
 
-    fn judge_change(&self, key: u64, version: &ChangeVersion, reader: &PartitionReader) -> RecordVerdict {
-        // MySQL can change a key twice at one position. Its rows are whole, so the last of them may be written again.
-        let is_covered_by = |last: &ChangeVersion| {
-            is_outdated_by(version, last) || (compare(version, last) == Some(Equal) && is_postgres(version))
-        };
-        let is_outdated = match self.recent.get(key) {
-            Some(last) => is_covered_by(last),
-            None if self.recent.reaches(version) => false,
+    fn judge_change(&self, key: u64, stamp: &RecordStamp, reader: &PartitionReader) -> RecordVerdict {
+        let version = &stamp.version;
+        match self.recent.get(key) {
+            Some(last) => return self.judge_after(last, stamp),
+            None if self.recent.reaches(version) => return RecordVerdict::New,
             None if self.may_recall && !self.recent.has_forgotten => return RecordVerdict::NeedsRecall,
-            None => {
-                // A repeat lets compaction remove the record that it repeats, which may not have been read by then.
-                let may_be_all_that_is_left = reader.taken.next_offset < reader.taken.holes_until;
-                let found = self.found.get(&version.log).filter(|it| !precedes(version, &it.since));
-                match found.and_then(|it| Some((it.latest.get(&key)?, it.is_whole))) {
-                    Some((Some(last), _)) if is_covered_by(last) => true,
-                    Some((_, is_whole)) => {
-                        !is_whole && !may_be_all_that_is_left && self.is_likely_repeat(version, reader.number)
-                    }
-                    None => match self.marks_in(version.log).filter(|mark| is_outdated_by(version, mark)).count() {
-                        0 => false,
-                        later if later == self.partitions && !may_be_all_that_is_left => true,
-                        _ => return RecordVerdict::NeedsLookup,
-                    },
-                }
-            }
+            None => {}
+        }
+        // A repeat lets compaction remove the record that it repeats, which may not have been read by then.
+        let may_be_all_that_is_left = reader.taken.next_offset < reader.taken.holes_until;
+        let Some((last, is_whole)) = self.looked_up(key, version) else {
+            let later = self.marks_in(version.log).filter(|mark| is_outdated_by(version, mark)).count();
+            return if later == self.partitions && !may_be_all_that_is_left {
+                RecordVerdict::Outdated
+            } else if self.marks_in(version.log).any(|mark| precedes(version, mark)) {
+                RecordVerdict::NeedsLookup
+            } else {
+                RecordVerdict::New
+            };
+        };
+        if !is_whole && !may_be_all_that_is_left && self.is_likely_repeat(version, reader.number) {
+            return RecordVerdict::Outdated;
+        }
+        last.map_or(RecordVerdict::New, |last| self.judge_after(&last, stamp))
+    }
+
+    /// `last` is the latest change of the record's key.
+    fn judge_after(&self, last: &ChangeVersion, stamp: &RecordStamp) -> RecordVerdict {
+        let version = &stamp.version;
+        let is_outdated = match stamp.fingerprint.filter(|_| may_be_the_rest(version, last)) {
+            Some(fingerprint) => match self.looked_up(fingerprint, version) {
+                Some((twin, _)) => twin.is_some(),
+                None => return RecordVerdict::NeedsLookup,
+            },
+            // MySQL can change a key twice at one position. Its rows are whole, so the last of them may be written again.
+            None => is_outdated_by(version, last) || (compare(version, last) == Some(Equal) && is_postgres(version)),
         };
         if is_outdated { RecordVerdict::Outdated } else { RecordVerdict::New }
+    }
+
+    /// The key's latest change and [`LookedUpKeys::is_whole`], if the last look-up serves for this version.
+    fn looked_up(&self, key: u64, version: &ChangeVersion) -> Option<(Option<ChangeVersion>, bool)> {
+        let found = self.found.get(&version.log).filter(|it| !precedes(version, &it.since))?;
+        Some((*found.latest.get(&key)?, found.is_whole))
     }
 
     /// Those of the partitions.

@@ -43,6 +43,8 @@ pub(super) struct RecordStamp {
     /// A hash of its key's values, if it has a key.
     pub key: Option<u64>,
     pub version: ChangeVersion,
+    /// In MySQL, a hash of its key, its row and its exact place, which only a repeat from the same server has too.
+    pub fingerprint: Option<u64>,
     /// A hash of the name of its table, since several may share a topic.
     pub table: u32,
     /// The same for the table's schema.
@@ -60,6 +62,8 @@ pub(super) struct RecordStamp {
 #[derive(Deserialize)]
 struct StampedEnvelope<'a> {
     op: &'a str,
+    #[serde(borrow, default)]
+    after: SourceField<'a>,
     #[serde(borrow)]
     source: Option<EnvelopeSource<'a>>,
     /// Older versions of Debezium have only the first.
@@ -124,7 +128,7 @@ fn micros(micros: Option<i64>, millis: Option<i64>) -> u64 {
 impl RecordStamp {
     /// Returns `None` if the payload is not Debezium's.
     pub fn read(payload: &str, key: Option<u64>, resets_at_micros: &[u64]) -> Option<Self> {
-        let Some(StampedEnvelope { op, source, ts_ms, ts_us }) = parse(payload).ok()? else {
+        let Some(StampedEnvelope { op, after, source, ts_ms, ts_us }) = parse(payload).ok()? else {
             return Some(Self { kind: RecordKind::Tombstone, key, ..Self::default() });
         };
         let kind = match op {
@@ -149,6 +153,7 @@ impl RecordStamp {
             digest([source.name.text().as_bytes(), database.as_bytes(), &reset.to_le_bytes()]) << 2 | whose
         };
         let mut is_understated = false;
+        let mut fingerprint = None;
         if let Some((last_commit, lsn)) = source.postgres_sequence() {
             is_understated = last_commit.is_none();
             version.log = log(source.db.text(), POSTGRES);
@@ -161,12 +166,14 @@ impl RecordStamp {
             version.position = position;
             version.step = source.row.number().unwrap_or(0);
             version.transaction = source.gtid().unwrap_or(0);
+            fingerprint = Some(hash_of((key, after.text(), position, version.step, version.transaction)));
         }
         let table = digest([source.name, source.db, source.schema, source.table].map(|it| it.text().as_bytes()));
         Some(Self {
             kind,
             key,
             version,
+            fingerprint,
             table,
             schema: digest([source.name, source.db, source.schema].map(|it| it.text().as_bytes())),
             lsn: source.lsn.number().unwrap_or(0),
@@ -261,11 +268,14 @@ pub(super) fn goes_on_from(next: &ChangeVersion, last: &ChangeVersion, is_later_
     !is_postgres(next) && (has_wrapped || has_new_gtid || has_moved)
 }
 
-/// Whether a key that has `last` must not take `change`. A replica that takes over sends the rest of a transaction at positions of its
-/// own, which nothing tells from a repeat's. MySQL's rows are whole, so a repeat of that transaction ends as it did before.
+/// A replica that takes over sends the rest of a transaction at positions of its own, which may be lower.
+pub(super) fn may_be_the_rest(change: &ChangeVersion, last: &ChangeVersion) -> bool {
+    !is_postgres(change) && change.transaction != 0 && change.transaction == last.transaction && precedes(change, last)
+}
+
+/// Whether positions prove that a key which has `last` must not take `change`.
 pub(super) fn is_outdated_by(change: &ChangeVersion, last: &ChangeVersion) -> bool {
-    let may_be_the_rest = !is_postgres(change) && change.transaction != 0 && change.transaction == last.transaction;
     precedes(change, last)
-        && !may_be_the_rest
+        && !may_be_the_rest(change, last)
         && !goes_on_from(change, last, change.changed_at_micros > last.changed_at_micros)
 }
