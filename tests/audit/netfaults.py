@@ -88,12 +88,15 @@ def run(options):
         line += ["--seconds", options.seconds + 50 + 20 * bool(options.upgrade_from), "--pause", options.pause, "--snapshot-seconds", rng.choice([3, 3, 60])]
         recorder = subprocess.Popen(list(map(str, line)))
     threading.Thread(target=cluster.watch_names, args=(workload.over,), daemon=True).start()
+    if not workload.began_before_16:
+        workload.start_newer_clients(options.history or options.default_history)
     if options.upgrade_from:
         time.sleep(25)
         nemesis.round(["upgrade"], 1, 1)
         workload.upgraded = now()
         eventually(cluster, "P10", lambda: not ask(ips[0], "SELECT count(*) FROM own.wide"))
-    workload.start_newer_clients(options.history or options.default_history)
+    if workload.began_before_16:
+        workload.start_newer_clients(options.history or options.default_history)
     time.sleep(0 if options.upgrade_from else 8)
 
     names = options.faults or [name for name in Nemesis.USUAL if {"clock": cluster.skewed, "full_disk": cluster.in_memory}.get(name, True)]

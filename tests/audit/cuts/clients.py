@@ -98,6 +98,7 @@ class Workload:
         ask(ips[0], migrations.TABLES)
         ask(ips[0], rivals.TABLES)
         ask(ips[0], numerics.OLDER_TABLE)
+        self.began_before_16 = ask(ips[0], "SELECT x FROM own.heirloom") != [["1.5"]]
         for format, line in [("csv", '{0},"a,\n{0}"\n'), ("json", '{{"k": {0}, "pad": "a{0}"}}\n')]:
             for part in range(3):
                 body = "".join(line.format(k) for k in range(part, LOAD_ROWS, 3))
@@ -390,10 +391,10 @@ class Workload:
         with contextlib.closing(Session(ip)) as session:
             yield from migrations.check(ops, session)
             yield from rivals.check(ops, session)
-            yield from books.check(ops, self.upgraded)
+            yield from books.check(ops, self.upgraded * self.began_before_16)
             for module in (numerics, rules, folders, pots, tills):
                 yield from module.check(ops, session)
-            if self.upgraded:
+            if self.began_before_16:
                 yield from numerics.check_older_table(session)
             left = self.traces(session)
             for op in ops["pour"]:
@@ -407,7 +408,7 @@ class Workload:
         ops["stream"] += [Op(**vars(op) | {"end": op.taken}) for op in ops["keep"]] + ops["sort"]
         yield from (("P2", f"rows are out of order: {op}") for op in history.ok(ops["sort"]) if not op.is_sorted)
         yield from (("P17", f"a dropped table has changed: {op}") for op in history.ok(ops["report"]) if op.rows != [["5050"]])
-        miscounted = [op for op in history.ok(ops["outrank"]) if (op.count != op.due or op.strays) and op.start > self.upgraded]
+        miscounted = [op for op in history.ok(ops["outrank"]) if (op.count != op.due or op.strays) and op.start > self.upgraded * self.began_before_16]
         yield from (("P87", f"a wrong count: {op}") for op in miscounted)
         if not any(op.code == "53000" and "budget" in op.message for op in self.ops):
             yield from (("P18", f"a snapshot was lost: {op}") for op in ops["keep"] + ops["report"] if op.taken and op.code == "40001" and op.start > self.upgraded)
