@@ -145,6 +145,11 @@ impl Transaction {
         self.error_if_resent = Some(error);
     }
 
+    /// Whether its commit depends on some table not having been written.
+    pub fn has_locks(&self) -> bool {
+        !self.workspace.writes().table_reads().is_empty()
+    }
+
     pub fn savepoint(&mut self) -> Savepoint {
         self.workspace.writes_mut().savepoint()
     }

@@ -319,7 +319,8 @@ impl Session {
         {
             self.block.pinned = writes.repeated_snapshot().map(QueryScope::at);
         }
-        match self.block.writes.as_mut().filter(|writes| !writes.is_empty()) {
+        // A query under a `LOCK` must notice if the name has gone to another table, since it may be back by the commit.
+        match self.block.writes.as_mut().filter(|writes| !writes.is_empty() || writes.has_locks() && !is_repeatable) {
             Some(_) if is_repeatable => Err(self.mixed_read_and_write()),
             Some(writes) => {
                 let _permit;

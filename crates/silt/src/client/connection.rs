@@ -15,6 +15,7 @@ use crate::local;
 
 const DEFAULT_URL: &str = "postgresql://127.0.0.1:5432";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct ConnectionOptions {
@@ -95,6 +96,11 @@ impl ConnectionOptions {
             config.ssl_mode(SslMode::Disable);
         }
         config.connect_timeout(CONNECT_TIMEOUT);
+        // A machine that loses power closes no connection, and by default the first probe comes after two hours.
+        if config.get_keepalives_idle() == Config::new().get_keepalives_idle() {
+            config.keepalives_idle(PROBE_INTERVAL);
+        }
+        config.keepalives_interval(config.get_keepalives_interval().unwrap_or(PROBE_INTERVAL));
         Ok(config)
     }
 

@@ -353,7 +353,7 @@ async fn lock(workspace: &mut Workspace, catalog: &Catalog, name: &RelationName)
     let table = catalog.table_named(name).ok_or_else(|| syntax::unsupported("locking a view"))?;
     let has = |privilege| catalog.access.check_named(workspace.role(), name, privilege);
     has(Privileges::TRUNCATE).or_else(|_| has(Privileges::DELETE)).or_else(|_| has(Privileges::UPDATE))?;
-    workspace.rely_on([Premise::identity(catalog, name)]);
+    workspace.rely_on([Premise::definition(catalog, name)]);
     // Its client may copy the rows in a way that nothing here sees.
     let snapshot = workspace.snapshot().await?;
     workspace.note_read(table, &snapshot)?;

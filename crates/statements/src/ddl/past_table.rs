@@ -318,7 +318,13 @@ impl PastStatement<'_> {
             WriteStep::Write(write) => write.table.id == table.id,
             WriteStep::Ddl(ddl, truncated) => ddl.target() == Some(&table.name) || *truncated == Some(table.id),
         };
-        if Ddl::is_alias(table.id) || self.workspace.writes().steps().iter().any(changes_it) {
+        // It may have been altered under another name.
+        let committed = self.workspace.snapshot().await?;
+        let is_altered = committed.catalog().tables.get(&table.id).is_some_and(|it| it.schema != table.schema);
+        if Ddl::is_alias(table.id)
+            || is_altered && self.workspace.writes().has_ddl()
+            || self.workspace.writes().steps().iter().any(changes_it)
+        {
             let name = &table.name;
             return Err(Error::unsupported(format!(
                 "{name} cannot be cloned in a transaction that has changed it; commit first"
@@ -350,7 +356,11 @@ impl PastStatement<'_> {
         name: &RelationName,
         absent: Error,
     ) -> Result<(CopyOrigin, Arc<DepartedTable>)> {
-        let departs = |step: &WriteStep| matches!(step, WriteStep::Ddl(ddl @ (Ddl::DropTable { .. } | Ddl::Truncate { .. }), _) if ddl.target() == Some(name));
+        let departs = |step: &WriteStep| match step {
+            WriteStep::Ddl(Ddl::Truncate { .. }, Some(id)) if key == Departure::Truncated(*id) => true,
+            WriteStep::Ddl(ddl @ (Ddl::DropTable { .. } | Ddl::Truncate { .. }), _) => ddl.target() == Some(name),
+            _ => false,
+        };
         if self.workspace.writes().steps().iter().any(departs) {
             let message = format!("this transaction has dropped or truncated {name}; roll it back to undo that");
             return Err(Error::unsupported(message));
