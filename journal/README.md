@@ -23,6 +23,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Following PostgreSQL](following-postgresql.md): one commit for the copy, and what the stream does not tell
 - [Copies that mend](copies-that-mend.md): hidden tables, what DDL may have done, and where a password is kept
 - [Proving a mirror](proving-a-mirror.md): a witness for PostgreSQL's history, and a look before every commit
+- [Resuming a copy](resuming-a-copy.md): how a copy goes on in a new snapshot after a fault
 - [Comparing a mirror](comparing-a-mirror.md): why a MySQL source reads its tables again after a restart
 - [Replacing a shard](replacing-a-shard.md): an alias for its new rows, and who clears up
 - [Proving a mirror of MySQL](proving-a-mysql-mirror.md): a witness with nothing written in the server, and a copy that locks one table at a time
@@ -501,6 +502,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [K-201: A hung disk takes all of a delta node's threads, and folds wait for it](bugs/k-201-a-hung-disk-takes-every-thread.md)
 - [C-24: A run that wakes after `DROP SOURCE` leaves a slot or a publication](bugs/c-24-slot-left-after-drop-source.md)
 - [C-26: A copy starts over at any failure](bugs/c-26-a-copy-starts-over.md)
+- [G-61: A table of MySQL whose key is no integer is copied from its start after any fault](bugs/g-61-a-table-that-is-one-range.md)
 - [I-1, A-258, A-261 and C-2: what Debezium's records do not tell](bugs/i-1-what-records-do-not-tell.md)
 - [I-2: An update of a replica identity's column turned a large array into null](bugs/i-2-an-identity-hides-an-array.md)
 - [I-3: A power cut hides commits under `sync_binlog = 0`](bugs/i-3-unsynced-binary-log.md)

@@ -112,14 +112,14 @@ def settle(cluster, shards, story):
     return {line for log in pathlib.Path(cluster.dir).glob("*/node.log") for line in log.read_text().splitlines() if "copying again" in line}
 
 
-def play(seed, rounds):
+def play(seed, rounds, detour=str, at_the_end=lambda cluster: None):
     draw, reads, is_over, checked = random.Random(seed), collections.deque(), threading.Event(), 0
     with contextlib.ExitStack() as stack:
         origins = [stack.enter_context(RestorableMysql(f"--port={PORT + at}")) for at in range(1 + seed % 2)]
         cluster = stack.enter_context(Cluster())
         shards = [Shard(f"s{at}", origin, cluster, draw) for at, origin in enumerate(origins)]
         for at, it in enumerate(shards):
-            url = URL.replace(str(PORT), str(PORT + at))
+            url = detour(URL.replace(str(PORT), str(PORT + at)))
             it.command(f"CREATE SOURCE {it.name} FROM MYSQL '{url}' FOR TABLES (t, u)" + " WITH (shard_column = 'db')" * (seed % 2))
         copies = settle(cluster, shards, "its first copy")
         reader = threading.Thread(target=keep_reading, args=(cluster, shards, reads, is_over), daemon=True)
@@ -144,6 +144,7 @@ def play(seed, rounds):
                 for it, shown in zip(shards, reads.popleft(), strict=True):
                     assert shown in it.states, f"{it.name} never had {sorted(shown)}, in {story}"
         assert checked and copies
+        at_the_end(cluster)
         print(f"seed {seed}: {checked} reads of {sum(len(it.states) for it in shards)} states", flush=True)
 
 

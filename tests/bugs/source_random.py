@@ -160,13 +160,13 @@ class Database:
 
 
 class Trial:
-    def __init__(self, cluster, origins, seed):
+    def __init__(self, cluster, origins, seed, detour):
         self.cluster, self.draw, self.log = cluster, random.Random(seed), [f"seed {seed}"]
         self.databases = [Database(f"s{at}", origin, self.draw, self.log) for at, origin in enumerate(origins)]
         self.reads, self.checked, self.is_over = collections.deque(), 0, threading.Event()
         options = " WITH (shard_column = 'db')" * (len(origins) > 1)
         for it in self.databases:
-            self.command(f"CREATE SOURCE {it.name} FROM POSTGRES '{it.origin.url}' FOR TABLES ({', '.join(TABLES)}){options}")
+            self.command(f"CREATE SOURCE {it.name} FROM POSTGRES '{detour(it.origin.url)}' FOR TABLES ({', '.join(TABLES)}){options}")
 
     def command(self, statement):
         with self.cluster.connect() as client:
@@ -241,10 +241,10 @@ class Trial:
                 assert shown in it.states, f"{it.name} differed from all its states, by {sorted(min(map(shown.__xor__, it.states), key=len))[:6]}, after {story}"
 
 
-def play(seed, rounds):
+def play(seed, rounds, detour=str, at_the_end=lambda cluster: None):
     with contextlib.ExitStack() as stack:
         origins = [stack.enter_context(RestorableOrigin()) for _ in range(1 + seed % 2)]
-        trial = Trial(stack.enter_context(Cluster("--set", "fold.checkpoint_interval=3s")), origins, seed)
+        trial = Trial(stack.enter_context(Cluster("--set", "fold.checkpoint_interval=3s")), origins, seed, detour)
         trial.check()
         reader = threading.Thread(target=trial.keep_reading, daemon=True)
         reader.start()
@@ -258,6 +258,7 @@ def play(seed, rounds):
             # A shard is copied for most changes of its columns.
             assert not is_calm or len(origins) > 1 or published(origins[0]) == before, f"seed {seed} made a needless copy, after {trial.log[-20:]}"
         assert trial.checked
+        at_the_end(trial.cluster)
         print(f"seed {seed}: {trial.checked} reads of {sum(len(it.states) for it in trial.databases)} states", flush=True)
 
 

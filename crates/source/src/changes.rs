@@ -84,7 +84,7 @@ impl MirrorRows {
         }
     }
 
-    fn delete(&mut self, columns: &[usize], key: &[Bytes]) -> Result<()> {
+    pub fn delete(&mut self, columns: &[usize], key: &[Bytes]) -> Result<()> {
         columns.iter().zip(key).try_for_each(|(&column, text)| self.set(column, Some(text)))?;
         self.set_shard();
         self.rows.delete()

@@ -4,19 +4,21 @@ use std::collections::{BTreeMap, VecDeque};
 
 use futures::FutureExt;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use silt_core::catalog::{MirrorState, MirroredTable, OriginTable, SourceSlot};
+use silt_core::catalog::{MirrorState, MirroredTable, OriginTable, PartialCopy, SourceSlot};
 use silt_core::{Error, Result};
 use silt_log::ddl::SourceEvent;
 
 use crate::changes::MirrorRows;
-use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableToCopy};
+use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableRange, TableToCopy};
 use crate::follow::{CopyPoint, catch_up, stamp_copy};
 use crate::install::install;
 use crate::look::look;
+use crate::mend::{forget_unmendable, mend};
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::{FoundLeaf, FoundTable, describe};
 use crate::postgres::slot::ExportedSnapshot;
 use crate::postgres::updates::has_renamed_new_label;
+use crate::resume::{self, CopyNotes};
 use crate::run::{SourceRun, SourceSetback, cannot_follow};
 use crate::socket::number;
 use crate::verdict;
@@ -31,8 +33,16 @@ pub(crate) async fn copy(
 ) -> Result<(), SourceSetback> {
     let mut reader = OriginConnection::for_sql(&run.address()?).await?;
     run.enlist(&mut reader).await?;
-    let earlier = publish(run, &mut reader).await?;
-    let snapshot = run.slots().create(&mut exporter, run.source.slot.is_some()).await?;
+    let earlier = look(run, &mut reader).await?.tables;
+    let has_other_timeline = run.source.partial_copy.as_ref().is_some_and(|it| it.slot.timeline != timeline);
+    if resume::forget(run, |_| has_other_timeline).await?
+        || forget_unmendable(run, &mut reader, &earlier).boxed().await?
+    {
+        return Ok(());
+    }
+    publish(run, &mut reader, &earlier).await?;
+    let known_slot = run.source.slot_in_use().cloned();
+    let snapshot = run.slots().create(&mut exporter, known_slot.is_some()).await?;
     let stamp = stamp_copy(run, &mut reader).await?;
     import(&mut reader, &snapshot).await?;
     let described = describe(&mut reader, &run.names(), &run.source.publication).await?;
@@ -44,17 +54,30 @@ pub(crate) async fn copy(
         }
         if !found.obstacles.is_empty()
             || found.table.publication_version.is_empty()
+            || resume::has_changed(run, place, &found.table)
             || is_relabelled(run, &mut reader, &earlier[place].table, &found.table).await?
         {
             return Err(Error::retry(format!("table \"{}\" was changed as its copy began", found.table.name)).into());
         }
         tables.push(TableToCopy { place, found });
     }
-    let rows = divide(run, reader, &snapshot, &tables).await?;
-    drop(exporter);
+    let mut rows = divide(run, reader, &snapshot, &tables).await?;
+    rows.skip_read_ranges(run);
+    match CopyNotes::resume(run, stamp).await? {
+        Some(notes) => {
+            run.slots().drop_temporary(&mut exporter).await?;
+            let spoiled =
+                mend(run, notes, exporter, &mut rows.connections[0], &tables, snapshot.position).boxed().await?;
+            if resume::forget(run, |place| spoiled.contains(&place)).await? {
+                return Ok(());
+            }
+        }
+        None => drop(exporter),
+    }
 
-    let slot = run.source.slot.clone().unwrap_or_else(|| SourceSlot { name: run.slots().own(), timeline });
-    install(run, rows, slot, snapshot.position, |run| catch_up(run, point).boxed()).boxed().await
+    let slot = known_slot.unwrap_or_else(|| SourceSlot { name: run.slots().own(), timeline });
+    let snapshot = PartialCopy { slot, position: snapshot.position, history: stamp, tables: Vec::new() };
+    install(run, rows, snapshot, |run| catch_up(run, point).boxed()).boxed().await
 }
 
 fn is_followed(table: &MirroredTable) -> bool {
@@ -73,9 +96,8 @@ async fn is_relabelled(
 }
 
 /// Publishes the tables to copy. Any other that has gone stale joins them now, and not after a copy that it would spoil.
-/// Returns all the source's tables, as they were just before.
-async fn publish(run: &mut SourceRun, origin: &mut OriginConnection) -> Result<Vec<FoundTable>> {
-    let found = look(run, origin).await?.tables;
+/// A look has just `found` all the source's tables.
+async fn publish(run: &mut SourceRun, origin: &mut OriginConnection, found: &[FoundTable]) -> Result<()> {
     // Publishing a table that has lost its key would make its own updates fail.
     if let Some(unusable) = found.iter().find(|found| !found.obstacles.is_empty()) {
         return Err(cannot_follow(unusable.obstacles.join("; ")));
@@ -89,11 +111,11 @@ async fn publish(run: &mut SourceRun, origin: &mut OriginConnection) -> Result<V
         run.note(SourceEvent::Stale(stale)).await?;
     }
     let (mut added, mut kept) = (Vec::new(), Vec::new());
-    for (known, FoundTable { table, .. }) in run.source.tables.iter().zip(&found) {
-        if is_followed(known) { kept.push(table.oid) } else { added.push(table) }
+    for (place, FoundTable { table, .. }) in found.iter().enumerate() {
+        let needs_its_changes = is_followed(&run.source.tables[place]) || run.source.partial_table(place).is_some();
+        if needs_its_changes { kept.push(table.oid) } else { added.push(table) }
     }
-    run.slots().publish(origin, &added, &kept).await?;
-    Ok(found)
+    run.slots().publish(origin, &added, &kept).await
 }
 
 async fn import(origin: &mut OriginConnection, snapshot: &ExportedSnapshot) -> Result<()> {
@@ -127,8 +149,13 @@ async fn divide(
         sizes[table].rows += number::<u64>(&rows)?;
         sizes[table].bytes += number::<u64>(&bytes)?;
         // Even one that seems empty is read, since that may be the work of a later TRUNCATE.
-        let starts = (0..pages.max(1)).step_by(RANGE_PAGES as usize);
-        ranges.extend(starts.map(|first_page| (table, (leaf.clone(), first_page))));
+        for first in (0..pages.max(1)).step_by(RANGE_PAGES as usize) {
+            let next = first + RANGE_PAGES;
+            let condition = format!("ctid >= '({first},0)' AND ctid < '({next},0)'");
+            // The leaves are in the order of their oids. A row leaves its page only by a change that the log has.
+            let end = u64::from(leaf.oid) << 32 | if next < pages { next } else { u32::MAX.into() };
+            ranges.push_back(TableRange { table, end, range: LeafRange { leaf: leaf.clone(), condition } });
+        }
     }
     let mut connections = vec![first];
     for _ in 1..all_pages.div_ceil(RANGE_PAGES).min(MAX_CONNECTIONS) {
@@ -140,15 +167,18 @@ async fn divide(
     Ok(RowCopy { tables: tables.to_vec(), sizes, ranges, connections })
 }
 
-impl RangeReader for OriginConnection {
-    /// With its first page.
-    type Range = (FoundLeaf, u64);
+pub(crate) struct LeafRange {
+    pub leaf: FoundLeaf,
+    pub condition: String,
+}
 
-    async fn prepare(&mut self, table: &OriginTable, (leaf, first): &Self::Range) -> Result<String> {
+impl RangeReader for OriginConnection {
+    type Range = LeafRange;
+
+    async fn prepare(&mut self, table: &OriginTable, LeafRange { leaf, condition }: &LeafRange) -> Result<String> {
         lock_unchanged(self, leaf).await?;
         let columns = Vec::from_iter(table.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
-        let pages = format!("ctid >= '({first},0)' AND ctid < '({},0)'", first + RANGE_PAGES);
-        Ok(format!("SELECT {columns} FROM ONLY {} WHERE {pages}", leaf.quoted_name))
+        Ok(format!("SELECT {columns} FROM ONLY {} WHERE {condition}", leaf.quoted_name))
     }
 
     async fn ask(&mut self, sql: &str) -> Result<()> {

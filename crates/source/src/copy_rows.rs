@@ -3,12 +3,12 @@
 //! The tables are divided into ranges, which the readers take from one queue. A reader holds only the batch that it
 //! is filling and the one that it is committing, so a copy of any size takes a few megabytes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
-use silt_core::catalog::{OriginTable, Table};
+use silt_core::catalog::{OriginTable, PartialCopy, PartialTable, Table};
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 
 use crate::changes::MirrorRows;
 use crate::postgres::describe::{FoundTable, quoted_name};
+use crate::resume::{CopyNotes, description_digest};
 use crate::run::{SourceRun, commit_patiently, table_in};
 use crate::shards;
 
@@ -52,11 +53,18 @@ pub(crate) struct EstimatedSize {
     pub bytes: u64,
 }
 
+pub(crate) struct TableRange<T> {
+    /// Its index among the copy's.
+    pub table: usize,
+    /// It is above zero, grows from each range of a table to the next, and means the same in every snapshot.
+    pub end: u64,
+    pub range: T,
+}
+
 pub(crate) struct RowCopy<R: RangeReader> {
     pub tables: Vec<TableToCopy>,
     pub sizes: Vec<EstimatedSize>,
-    /// Each with the index of its table.
-    pub ranges: VecDeque<(usize, R::Range)>,
+    pub ranges: VecDeque<TableRange<R::Range>>,
     pub connections: Vec<R>,
 }
 
@@ -64,10 +72,30 @@ pub(crate) struct RowCopy<R: RangeReader> {
 struct CopyReaders<R: RangeReader> {
     run: SourceRun,
     targets: Vec<CopyTargetTable>,
-    ranges: parking_lot::Mutex<VecDeque<(usize, R::Range)>>,
+    ranges: parking_lot::Mutex<VecDeque<TableRange<R::Range>>>,
+    progress: Mutex<RangeProgress>,
     transaction: Mutex<Transaction>,
     /// How much they have added to that.
     transaction_bytes: AtomicU64,
+}
+
+struct RangeProgress {
+    /// Its tables are in the copy's order.
+    notes: CopyNotes,
+    /// For each, the ends of the ranges beyond its `read_to`, with the number of rows of those that have been committed.
+    ahead: Vec<BTreeMap<u64, Option<u64>>>,
+}
+
+impl RangeProgress {
+    fn note_committed(&mut self, table: usize, end: u64, rows: u64) {
+        self.ahead[table].insert(end, Some(rows));
+        let partial = &mut self.notes.partial.tables[table];
+        while let Some((&end, &Some(rows))) = self.ahead[table].first_key_value() {
+            self.ahead[table].remove(&end);
+            partial.read_to = end;
+            partial.rows += rows;
+        }
+    }
 }
 
 struct CopyTargetTable {
@@ -84,26 +112,53 @@ impl<R: RangeReader> Default for RowCopy<R> {
 }
 
 impl<R: RangeReader> RowCopy<R> {
+    /// Leaves out the ranges that earlier tries have read.
+    pub fn skip_read_ranges(&mut self, run: &SourceRun) {
+        let read_to = |table: &TableToCopy| run.source.partial_table(table.place).map_or(0, |it| it.read_to);
+        let read_to = Vec::from_iter(self.tables.iter().map(read_to));
+        self.ranges.retain(|range| range.end > read_to[range.table]);
+    }
+
     /// Commits the rows of the tables whose places are `in_pieces`, and adds those of the others to the transaction.
-    pub async fn read(self, run: &SourceRun, mut transaction: Transaction, in_pieces: &[usize]) -> Result<Transaction> {
+    pub async fn read(
+        self,
+        run: &SourceRun,
+        mut transaction: Transaction,
+        in_pieces: &[usize],
+        mut partial: PartialCopy,
+    ) -> Result<Transaction> {
         let mut targets = Vec::new();
         for TableToCopy { place, found } in self.tables {
             let known = &run.source.tables[place];
             let table = table_in(transaction.workspace(), known.target()).await?;
+            let description = description_digest(&found.table);
+            let unread = PartialTable { target: table.id, description, read_to: 0, rows: 0 };
+            partial.tables.push(run.source.partial_table(place).cloned().unwrap_or(unread));
             targets.push(CopyTargetTable { origin: found.table, table, is_in_pieces: in_pieces.contains(&place) });
+        }
+        let mut ahead = vec![BTreeMap::new(); targets.len()];
+        for range in &self.ranges {
+            ahead[range.table].insert(range.end, None);
         }
         let transaction = Mutex::new(transaction);
         let shared = Arc::new(CopyReaders {
             run: run.clone(),
             targets,
             ranges: self.ranges.into(),
+            progress: Mutex::new(RangeProgress { notes: CopyNotes::new(partial), ahead }),
             transaction,
             transaction_bytes: AtomicU64::new(0),
         });
         let mut readers =
             JoinSet::from_iter(self.connections.into_iter().map(|origin| shared.clone().read_all(origin).boxed()));
         while let Some(outcome) = readers.join_next().await {
-            outcome.map_err(Error::internal)??;
+            if let Err(error) = outcome.map_err(Error::internal)? {
+                // With this held, no reader is cut short in a note of its own.
+                let mut progress = shared.progress.lock().await;
+                readers.shutdown().await;
+                progress.notes.commit(run).await?;
+                return Err(error);
+            }
         }
         Ok(Arc::into_inner(shared).expect("every reader has ended").transaction.into_inner())
     }
@@ -112,15 +167,23 @@ impl<R: RangeReader> RowCopy<R> {
 impl<R: RangeReader> CopyReaders<R> {
     async fn read_all(self: Arc<Self>, mut origin: R) -> Result<()> {
         let next = || self.ranges.lock().pop_front();
-        while let Some((table, range)) = next() {
+        while let Some(TableRange { table, end, range }) = next() {
             let target = &self.targets[table];
             let place = format!("copying {}", quoted_name(&target.origin));
-            self.read_range(&mut origin, target, &range).await.map_err(|error| error.context(place))?;
+            let rows = self.read_range(&mut origin, target, &range).await.map_err(|error| error.context(place))?;
+            if target.is_in_pieces {
+                let mut progress = self.progress.lock().await;
+                progress.note_committed(table, end, rows);
+                if progress.notes.is_due() {
+                    progress.notes.commit(&self.run).await?;
+                }
+            }
         }
         origin.finish().await
     }
 
-    async fn read_range(&self, origin: &mut R, target: &CopyTargetTable, range: &R::Range) -> Result<()> {
+    /// Returns how many rows it had.
+    async fn read_range(&self, origin: &mut R, target: &CopyTargetTable, range: &R::Range) -> Result<u64> {
         let sql = origin.prepare(&target.origin, range).await?;
         // A reader that waits there for a lock must not keep out the one that holds it.
         let _turn = self.run.node.copy_readers.acquire().await.map_err(Error::internal)?;
@@ -128,6 +191,7 @@ impl<R: RangeReader> CopyReaders<R> {
         let mut table = target.table.clone();
         let mut rows = MirrorRows::new(&self.run, &table, &target.origin)?;
         let mut last = None;
+        let mut count = 0;
         loop {
             // Once another shard has altered the table, each piece would be refused, converted and sent again.
             if target.is_in_pieces
@@ -138,9 +202,11 @@ impl<R: RangeReader> CopyReaders<R> {
                 rows = MirrorRows::new(&self.run, &table, &target.origin)?;
             }
             let (is_done, ()) = tokio::try_join!(fill(origin, &target.origin, &mut rows), self.write(target, last))?;
-            last = Some((table.clone(), rows.take_batch()));
+            let batch = rows.take_batch();
+            count += batch.len() as u64;
+            last = Some((table.clone(), batch));
             if is_done {
-                return self.write(target, last).await;
+                return self.write(target, last).await.map(|()| count);
             }
         }
     }
@@ -150,9 +216,7 @@ impl<R: RangeReader> CopyReaders<R> {
         let Some((table, batch)) = batch.filter(|(_, batch)| !batch.is_empty()) else { return Ok(()) };
         let rows = batch.len() as u64;
         if target.is_in_pieces {
-            let mut own = self.run.begin().await?;
-            add_batch(&mut own, &table, batch).await?;
-            commit_patiently(own).await?;
+            commit_batch(&self.run, &table, batch).await?;
         } else {
             // The server's size is a guess, or that of compressed values.
             let bytes = batch.size_bytes() as u64;
@@ -165,6 +229,15 @@ impl<R: RangeReader> CopyReaders<R> {
         metrics::counter!("silt_source_rows_copied_total").increment(rows);
         Ok(())
     }
+}
+
+pub(crate) async fn commit_batch(run: &SourceRun, table: &Arc<Table>, batch: Batch) -> Result<()> {
+    if batch.is_empty() {
+        return Ok(());
+    }
+    let mut transaction = run.begin().await?;
+    add_batch(&mut transaction, table, batch).await?;
+    commit_patiently(transaction).await
 }
 
 async fn add_batch(transaction: &mut Transaction, table: &Arc<Table>, batch: Batch) -> Result<()> {

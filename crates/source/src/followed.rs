@@ -39,7 +39,7 @@ fn is_reshaped(old: &OriginTable, new: &OriginTable) -> bool {
     old.columns != new.columns || old.last_column != new.last_column || verdict::has_remade_key(old, new)
 }
 
-fn has_key_of(table: &OriginTable, sent: &SentShape) -> bool {
+pub(crate) fn has_key_of(table: &OriginTable, sent: &SentShape) -> bool {
     let known = table.columns.iter().filter(|it| it.key_place.is_some()).map(|it| &it.name);
     let is_same = |key: &Vec<usize>| BTreeSet::from_iter(known) == key.iter().map(|&at| &sent.columns[at].0).collect();
     sent.key.as_ref().is_none_or(is_same)

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! One commit then has the other tables' last changes, puts the hidden tables in place, and moves the position. So no snapshot of
-//! Silt's shows a mixture, and a copy that is interrupted leaves only hidden tables, which the next one drops.
+//! Silt's shows a mixture, and a copy that is interrupted leaves only hidden tables, with which the next [may go on](crate::resume).
 //!
 //! A shard cannot replace a table that others feed, so it [has its own way](crate::shard_copy) to that one commit.
 
@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use silt_core::catalog::{MirroredTable, SourceSlot};
+use silt_core::catalog::{MirroredTable, PartialCopy, SourceSlot};
 use silt_core::error::SqlState;
 use silt_core::{Result, TableId};
 use silt_log::ddl::SourceEvent;
@@ -29,28 +29,33 @@ use crate::copy_rows::{EstimatedSize, RangeReader, RowCopy, TableToCopy};
 use crate::run::{SourceRun, SourceSetback, table_in};
 use crate::{columns, rewrite, shard_copy};
 
-/// `catch_up` follows the other tables to the snapshot's `position`, and returns the open transaction that has the last of their changes.
+/// The `snapshot` lists no tables. What earlier tries have read must have been brought up to it.
+/// `catch_up` follows the other tables to there, and returns the open transaction that has the last of their changes.
 pub(crate) async fn install(
     run: &mut SourceRun,
     rows: RowCopy<impl RangeReader>,
-    slot: SourceSlot,
-    position: u64,
+    snapshot: PartialCopy,
     catch_up: impl FnOnce(&mut SourceRun) -> BoxFuture<'_, Result<Transaction, SourceSetback>>,
 ) -> Result<(), SourceSetback> {
-    let (tables, sizes) = (rows.tables.clone(), rows.sizes.clone());
+    let PartialCopy { slot, position, .. } = snapshot.clone();
+    let tables = rows.tables.clone();
+    let is_new = |(table, _): &(TableToCopy, _)| run.source.partial_table(table.place).is_none();
+    let (new, sizes): (Vec<_>, Vec<_>) = tables.iter().cloned().zip(rows.sizes.clone()).filter(is_new).unzip();
     let taken_at = run.now();
-    run.progress(|progress| progress.rows_copied = 0);
+    let rows_read = run.source.partial_copy.iter().flat_map(|it| &it.tables).map(|it| it.rows).sum();
+    run.progress(|progress| progress.rows_copied = rows_read);
     let is_shard = run.source.options.shard_column.is_some();
     let mut in_pieces = Vec::from_iter(tables.iter().map(|table| table.place));
     let (held, filled);
     if is_shard {
-        in_pieces = shard_copy::begin(run, &tables, &sizes).boxed().await?;
+        in_pieces.retain(|&place| run.source.partial_table(place).is_some());
+        in_pieces.extend(shard_copy::begin(run, &new, &sizes).boxed().await?);
         let mut transaction = catch_up(run).await?;
         held = held_bytes(run, &mut transaction);
-        filled = shard_copy::read(run, rows, transaction, &in_pieces).boxed().await;
+        filled = shard_copy::read(run, rows, transaction, &in_pieces, snapshot).boxed().await;
     } else {
-        make_hidden_tables(run, &tables, &sizes).await?;
-        rows.read(run, run.begin().await?, &in_pieces).await?;
+        make_hidden_tables(run, &new, &sizes).await?;
+        rows.read(run, run.begin().await?, &in_pieces, snapshot).boxed().await?;
         let mut transaction = catch_up(run).await?;
         held = held_bytes(run, &mut transaction);
         for table in &tables {

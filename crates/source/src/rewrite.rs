@@ -59,7 +59,7 @@ pub(crate) async fn truncate(run: &mut SourceRun, transaction: &mut Transaction,
     Ok(bytes.unwrap_or(shards::room_bytes(run)))
 }
 
-/// Finishes the rewrites that queries already see, and removes the copies that were interrupted. No copy may begin before this.
+/// Finishes the rewrites that queries already see, and removes the copies that cannot go on. No copy may begin before this.
 pub(crate) async fn settle(run: &mut SourceRun) -> Result<()> {
     if run.source.options.shard_column.is_none() {
         return Ok(());
@@ -72,7 +72,10 @@ pub(crate) async fn settle(run: &mut SourceRun) -> Result<()> {
     let source = run.source.clone();
     // A copy from Kafka goes on from its offsets.
     let goes_on = |table| source.tables.iter().any(|it| it.mirror == table && it.state == MirrorState::CatchingUp);
-    let is_interrupted = |it: &ShardRewrite| it.stage != RewriteStage::Beside || !goes_on(it.table);
+    let is_interrupted = |it: &ShardRewrite| {
+        (it.stage != RewriteStage::Beside || !goes_on(it.table))
+            && (it.shard != source.name || source.partial_table_in(it.table).is_none())
+    };
     advance(run, is_interrupted, None).boxed().await
 }
 

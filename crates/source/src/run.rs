@@ -239,12 +239,19 @@ impl SourceRun {
 
 /// Commits rows that may safely be sent twice. It waits out backpressure and elections, since starting over would cost far more.
 pub(crate) async fn commit_patiently(transaction: Transaction) -> Result<()> {
+    commit_despite(transaction, &[ErrorKind::OverBudget, ErrorKind::Retry, ErrorKind::OutcomeUnknown]).await
+}
+
+/// The same for rows that must not arrive again after later ones.
+pub(crate) async fn commit_in_order(transaction: Transaction) -> Result<()> {
+    commit_despite(transaction, &[ErrorKind::OverBudget, ErrorKind::Retry]).await
+}
+
+async fn commit_despite(transaction: Transaction, passing: &[ErrorKind]) -> Result<()> {
     let (mut workspace, mut commit) = transaction.begin_commit();
-    let may_pass =
-        |error: &Error| matches!(error.kind, ErrorKind::OverBudget | ErrorKind::Retry | ErrorKind::OutcomeUnknown);
     for _ in 0..MAX_RESENDS {
         match commit.attempt(&mut workspace).await {
-            Err(error) if may_pass(&error) => metrics::counter!("silt_source_resends_total").increment(1),
+            Err(error) if passing.contains(&error.kind) => metrics::counter!("silt_source_resends_total").increment(1),
             outcome => return outcome.map(drop),
         }
         workspace.writes_mut().table_writes_mut().for_each(|write| write.staged = None);

@@ -5,7 +5,7 @@
 //! that same commit shows.
 
 use silt_core::Result;
-use silt_core::catalog::RewriteStage;
+use silt_core::catalog::{PartialCopy, RewriteStage};
 use silt_core::error::SqlState;
 use silt_log::Alteration;
 use silt_log::ddl::SourceEvent;
@@ -20,6 +20,11 @@ const MAX_RACES: usize = 20;
 
 /// Returns the places of the tables that are to be committed in pieces.
 pub(crate) async fn begin(run: &mut SourceRun, tables: &[TableToCopy], sizes: &[EstimatedSize]) -> Result<Vec<usize>> {
+    // An interrupted copy may have been given up since this try began.
+    rewrite::settle(run).await?;
+    if tables.is_empty() {
+        return Ok(Vec::new());
+    }
     let stages = choose_stages(run, tables, sizes).await?;
     let mut races = 1..MAX_RACES;
     while let Err(error) = announce(run, tables, &stages).await {
@@ -70,13 +75,14 @@ pub(crate) async fn read(
     rows: RowCopy<impl RangeReader>,
     mut transaction: Transaction,
     in_pieces: &[usize],
+    snapshot: PartialCopy,
 ) -> Result<Transaction> {
     let places = Vec::from_iter(rows.tables.iter().map(|table| table.place).filter(|it| !in_pieces.contains(it)));
     for place in places {
         let mirror = table_in(transaction.workspace(), run.source.tables[place].mirror).await?;
         shards::delete_shard(run, transaction.workspace(), &mirror).await?;
     }
-    rows.read(run, transaction, in_pieces).await
+    rows.read(run, transaction, in_pieces, snapshot).await
 }
 
 /// A column of a shared table goes once no shard, row or view has it.

@@ -162,7 +162,7 @@ async fn connect(run: &mut SourceRun) -> Result<(OriginConnection, String)> {
             run.abandon_slot(&flaw).await?;
         }
     }
-    run.slots().clear(&mut origin, run.source.slot.as_ref().map_or("", |slot| &slot.name)).await?;
+    run.slots().clear(&mut origin, run.source.slot_in_use().map_or("", |slot| &slot.name)).await?;
     Ok((origin, timeline))
 }
 

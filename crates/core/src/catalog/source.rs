@@ -10,7 +10,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::topic::OriginTopic;
-use super::{Catalog, RewriteStage, ShardRewrite};
+use super::{Catalog, PartialCopy, RewriteStage, ShardRewrite};
 use crate::error::SqlState;
 use crate::{ClusterTaskId, Epoch, Error, Result, TableId, UnixMillis};
 
@@ -45,6 +45,8 @@ pub struct DatabaseSource {
     /// Whether it was dropped with `FORCE`, and is kept only for its rewrites.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub is_forced_out: bool,
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub partial_copy: Option<PartialCopy>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -239,6 +241,7 @@ impl DatabaseSource {
     /// Every table must then be copied again.
     pub fn abandon_slot(&mut self) {
         self.abandoned_slots += u32::from(self.slot.take().is_some());
+        self.partial_copy = None;
         self.tables.iter_mut().for_each(MirroredTable::make_stale);
     }
 

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{RoleId, denied};
 use silt_core::catalog::{
     COPIES_SCHEMA, Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, LineageEdit, MirrorState,
-    MirroredTable, OriginTable, RewriteStage, ShardRewrite, SkippedRecords, SourceEdit, SourceKind, SourceOptions,
-    SourceServer, SourceSlot, SourceState,
+    MirroredTable, OriginTable, PartialCopy, RewriteStage, ShardRewrite, SkippedRecords, SourceEdit, SourceKind,
+    SourceOptions, SourceServer, SourceSlot, SourceState,
 };
 use silt_core::error::SqlState;
 use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, TableId, UnixMillis};
@@ -65,10 +65,11 @@ pub enum SourceEvent {
         current_at: Option<UnixMillis>,
     },
     SlotAbandoned,
+    /// These tables need a copy that starts from nothing.
     Stale(Vec<usize>),
     /// These tables have been changed in PostgreSQL, and their mirrors have followed.
     Described(Vec<(usize, Arc<OriginTable>)>),
-    /// Makes a hidden table, with a schema and so many tablets, for each of these. Those of any earlier copy are dropped.
+    /// Makes a hidden table, with a schema and so many tablets, for each of these. Those of an earlier copy are dropped, unless it goes on.
     CopyBegun(Vec<(usize, Arc<Schema>, u32)>),
     /// Every table is now followed. Hidden tables take the places of their mirrors.
     Copied {
@@ -92,6 +93,9 @@ pub enum SourceEvent {
         publication: String,
         why: String,
     },
+    CopyAdvanced(PartialCopy),
+    /// The same, as another try begins. It shuts out the pieces of earlier ones that are still on their way.
+    CopyResumed(PartialCopy),
 }
 
 impl SourceDdl {
@@ -152,6 +156,7 @@ impl SourceDdl {
                     awaited_topics: Vec::new(),
                     rewrites: Vec::new(),
                     is_forced_out: false,
+                    partial_copy: None,
                 };
                 SourceDraft { catalog, source, edits: vec![Edit::Task(catalog.tasks.create(Self::TASK_KIND)?)] }.put()
             }
@@ -159,6 +164,7 @@ impl SourceDdl {
                 let mut edits = Vec::new();
                 for source in Self::named(catalog, name, *force) {
                     let mut draft = draft_of(&source.task)?;
+                    draft.source.partial_copy = None;
                     draft.end_run();
                     std::mem::take(&mut draft.source.tables).iter().for_each(|table| draft.leave(table.mirror));
                     draft.source.state = SourceState::Dropping;
@@ -215,8 +221,10 @@ impl SourceDraft<'_> {
         }
     }
 
+    /// Those that a later try can go on with are kept.
     fn drop_copies(&mut self) {
-        let copies = self.source.tables.iter_mut().filter_map(|table| table.copy.take());
+        let kept = BTreeSet::from_iter(self.source.partial_copy.iter().flat_map(|it| &it.tables).map(|it| it.target));
+        let copies = self.source.tables.iter_mut().filter_map(|table| table.copy.take_if(|it| !kept.contains(it)));
         self.edits.extend(copies.map(|table| Edit::DropTable { table }));
     }
 
@@ -233,6 +241,13 @@ impl SourceDraft<'_> {
     fn alter(mut self, alteration: &SourceAlteration) -> Result<Vec<Edit>> {
         if self.source.state == SourceState::Failed {
             self.source.state = SourceState::Running;
+        }
+        match alteration {
+            SourceAlteration::Pause => self.source.partial_copy = None,
+            SourceAlteration::DropTable(mirror) | SourceAlteration::Recopy(mirror) => {
+                self.source.forget_partial_table(self.place_of(mirror)?)
+            }
+            _ => {}
         }
         self.end_run();
         match alteration {
@@ -311,6 +326,10 @@ impl SourceDraft<'_> {
                 self.source.error.clone_from(error);
                 self.source.current_at = *current_at;
                 if *state != SourceState::Running {
+                    // A shard's unfinished copy burdens a table that others feed.
+                    if *state != SourceState::Failed || self.source.options.shard_column.is_some() {
+                        self.source.partial_copy = None;
+                    }
                     self.drop_copies();
                 }
             }
@@ -329,6 +348,7 @@ impl SourceDraft<'_> {
             SourceEvent::SlotAbandoned => self.source.abandon_slot(),
             SourceEvent::Stale(places) => {
                 places.iter().try_for_each(|&place| self.table_at(place).map(MirroredTable::make_stale))?;
+                places.iter().for_each(|&place| self.source.forget_partial_table(place));
             }
             SourceEvent::CatchUpBegun(places) => {
                 for &place in places {
@@ -358,7 +378,13 @@ impl SourceDraft<'_> {
                 }
             }
             SourceEvent::CopyBegun(tables) => self.begin_copy(tables)?,
+            SourceEvent::CopyAdvanced(partial) => self.set_partial_copy(partial)?,
+            SourceEvent::CopyResumed(partial) => {
+                self.set_partial_copy(partial)?;
+                self.edits.extend(partial.tables.iter().map(|it| next_version(self.catalog, it.target, it.target)));
+            }
             SourceEvent::Copied { slot, rows, keeps_identity } => {
+                self.source.partial_copy = None;
                 self.source.slot = Some(slot.clone());
                 self.source.rows_copied = self.source.rows_copied.saturating_add(*rows);
                 self.source.error = None;
@@ -367,6 +393,17 @@ impl SourceDraft<'_> {
             }
         }
         Ok(self.put())
+    }
+
+    fn set_partial_copy(&mut self, partial: &PartialCopy) -> Result<()> {
+        let unshown = self.source.rewrites.iter().filter(|it| it.is_in_pieces() && !it.shows_alias());
+        let hidden = self.source.tables.iter().filter_map(|table| table.copy);
+        let mut targets = BTreeSet::from_iter(unshown.map(|it| it.table).chain(hidden));
+        if !partial.tables.iter().all(|it| targets.remove(&it.target)) {
+            return Err(Error::retry("the source has been altered"));
+        }
+        self.source.partial_copy = Some(partial.clone());
+        Ok(())
     }
 
     fn set_rewrites(mut self, rewrites: &[ShardRewrite]) -> Result<Vec<Edit>> {

@@ -4,6 +4,7 @@
 //! [patches](super::patch) from the log bring them to one position. Where that fails, the tables' writers are held up for as long as it
 //! takes to begin them again. That comes second, because a lock on several tables can make a writer the victim of a deadlock.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use silt_core::catalog::{MirrorState, OriginColumn, OriginTable};
@@ -18,7 +19,7 @@ use super::server::{ServerState, executed, log_end};
 use super::values::{kind, spelled};
 use super::witness::LogProbe;
 use crate::changes::MirrorRows;
-use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableToCopy};
+use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableRange, TableToCopy};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::{SourceRun, cannot_follow};
 
@@ -65,7 +66,10 @@ pub(super) async fn snapshot(
             }
         };
     let patches = Vec::from_iter(patches.into_iter().map(Arc::new));
-    for (table, range) in &mut copy.ranges {
+    copy.skip_read_ranges(run);
+    let mut patched = BTreeSet::new();
+    for TableRange { table, range, .. } in &mut copy.ranges {
+        range.gives_patch = patched.insert(*table);
         range.patch = patches.get(*table).cloned().unwrap_or_default();
     }
     for TableToCopy { found, .. } in &copy.tables {
@@ -149,13 +153,16 @@ async fn divide(origin: &mut MysqlConnection, table: &OriginTable, copy: &mut Ro
         (ends.map(|end: String| end.parse::<i64>().map(i128::from)), table.columns.iter().any(is_integer))
     {
         let count = i128::from(bytes / RANGE_BYTES + 1);
-        for bound in (1..count).map(|range| least + (greatest - least) * range / count) {
+        let bounds = BTreeSet::from_iter((1..count).map(|range| least + (greatest - least) * range / count));
+        for bound in bounds.into_iter().filter(|&bound| bound > least) {
             let range = KeyRange { condition: format!("{from} AND {key} < {bound}"), ..KeyRange::default() };
-            copy.ranges.push_back((copy.tables.len(), range));
+            let end = (bound - i128::from(i64::MIN)) as u64;
+            copy.ranges.push_back(TableRange { table: copy.tables.len(), end, range });
             from = format!("{key} >= {bound}");
         }
     }
-    copy.ranges.push_back((copy.tables.len(), KeyRange { condition: from, is_last: true, ..KeyRange::default() }));
+    let range = KeyRange { condition: from, ..KeyRange::default() };
+    copy.ranges.push_back(TableRange { table: copy.tables.len(), end: u64::MAX, range });
     copy.sizes.push(EstimatedSize { rows, bytes });
     Ok(())
 }
@@ -165,13 +172,13 @@ pub(super) struct KeyRange {
     condition: String,
     /// That of its whole table.
     patch: Arc<TablePatch>,
-    /// A table's last range gives the patch's rows too.
-    is_last: bool,
+    /// The first that is read of a table gives the patch's rows too, since no other is whole without them.
+    gives_patch: bool,
 }
 
 impl KeyRange {
     pub fn whole(patch: TablePatch) -> Self {
-        Self { condition: "true".into(), patch: Arc::new(patch), is_last: true }
+        Self { condition: "true".into(), patch: Arc::new(patch), gives_patch: true }
     }
 }
 
@@ -218,7 +225,7 @@ impl RangeReader for SnapshotReader {
 
     async fn prepare(&mut self, table: &OriginTable, range: &KeyRange) -> Result<String> {
         self.patch = range.patch.clone();
-        self.patched_rows = if range.is_last { range.patch.rows() } else { Vec::new() };
+        self.patched_rows = if range.gives_patch { range.patch.rows() } else { Vec::new() };
         let columns = table.columns.iter().map(|column| match (column.type_oid, identifier(&column.name)) {
             // A float is shown with only six digits.
             (kind::FLOAT, name) => format!("{name} * 1e0"),

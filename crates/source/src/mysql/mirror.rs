@@ -1,7 +1,7 @@
 //! What a source does on connecting: it checks the server's settings and history, and then copies or follows.
 
 use futures::FutureExt;
-use silt_core::catalog::{MirrorState, SourceSlot, SourceState};
+use silt_core::catalog::{MirrorState, PartialCopy, SourceSlot, SourceState};
 use silt_core::{Error, Result};
 use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
@@ -11,9 +11,11 @@ use super::connection::{MysqlConnection, is_gap};
 use super::copy::snapshot;
 use super::follow::{commit_numbers, follow, follow_to, known_gtids};
 use super::gtids::GtidSet;
+use super::replay::replay;
 use super::server::{Omitted, ServerState, executed, identity, lacks, log_end};
 use super::witness::{BinlogWitness, LogProbe, ServerHistory, connection_fingerprint};
 use crate::install::install;
+use crate::resume::{self, CopyNotes};
 use crate::run::{SourceRun, SourceSetback, cannot_follow};
 
 /// Copies the tables that need it, or else follows them all until one does.
@@ -75,7 +77,9 @@ async fn check_settings(run: &mut SourceRun, origin: &mut MysqlConnection) -> Re
         return Ok(());
     }
     // Once the setting is put right, nothing will show what the log has missed.
-    if lacks.iter().any(|lack| lack.omitted != Omitted::Nothing) && follows_any(run) {
+    if lacks.iter().any(|lack| lack.omitted != Omitted::Nothing)
+        && (follows_any(run) || run.source.partial_copy.is_some())
+    {
         run.note(SourceEvent::Stale((0..run.source.tables.len()).collect())).await?;
     }
     let text = Vec::from_iter(lacks.iter().map(|lack| &*lack.text)).join("; ");
@@ -123,16 +127,33 @@ async fn copy(
     server: ServerState,
     proved: Option<BinlogWitness>,
 ) -> Result<(), SourceSetback> {
+    // In another life, what has been read would have to be compared, which takes as long as to read it again.
+    let has_restarted = run.source.partial_copy.as_ref().is_some_and(|it| it.history != server.life);
+    if resume::forget(run, |_| has_restarted).await? {
+        return Ok(());
+    }
     let (goal, rows) = snapshot(run, &mut origin, server).await?;
+    let changed = rows.tables.iter().filter(|it| resume::has_changed(run, it.place, &it.found.table));
+    let changed = Vec::from_iter(changed.map(|it| it.place));
+    if resume::forget(run, |place| changed.contains(&place)).await? {
+        return Ok(());
+    }
     if !goal.covers(&known_gtids(run)?) {
         return Err(Error::retry("the server has yet to commit a transaction that it sent").into());
     }
     let end = log_end(&mut origin).await?;
     origin.quit().await?;
     let at_goal = LogProbe { run, server }.witness(end, &goal).await?;
+    if let Some(notes) = CopyNotes::resume(run, server.life).await? {
+        let spoiled = replay(run, notes, server, &rows.tables, &goal).await?;
+        if resume::forget(run, |place| spoiled.contains(&place)).await? {
+            return Ok(());
+        }
+    }
     let name = run.source.slot.as_ref().map_or_else(|| run.slots().own(), |slot| slot.name.clone());
     let slot = SourceSlot { name, timeline: goal.text() };
-    install(run, rows, slot, goal.position(), |run| catch_up(run, proved, goal, at_goal).boxed()).boxed().await
+    let snapshot = PartialCopy { slot, position: goal.position(), history: server.life, tables: Vec::new() };
+    install(run, rows, snapshot, |run| catch_up(run, proved, goal, at_goal).boxed()).boxed().await
 }
 
 async fn catch_up(

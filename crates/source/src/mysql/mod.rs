@@ -14,6 +14,7 @@ mod gtids;
 mod json;
 mod mirror;
 mod patch;
+mod replay;
 mod server;
 mod statement;
 mod trail;

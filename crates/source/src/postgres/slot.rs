@@ -14,7 +14,7 @@ use silt_core::{Error, Result};
 
 use super::connection::{OriginConnection, parse_position, position_text};
 use super::describe::quoted_name;
-use crate::socket::{malformed, number};
+use crate::socket::{LONGEST_SILENCE, malformed, number};
 
 pub(super) const SENDS_EVERYTHING: &str = "pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot";
 
@@ -185,6 +185,12 @@ impl RunSlots {
         let sql = format!("CREATE_REPLICATION_SLOT {}{ending} LOGICAL pgoutput EXPORT_SNAPSHOT", self.own());
         let [_, position, name] = origin.query_one(&sql).await?;
         Ok(ExportedSnapshot { name, position: parse_position(&position)? })
+    }
+
+    /// Frees the connection that made it for a stream.
+    pub async fn drop_temporary(&self, origin: &mut OriginConnection) -> Result<()> {
+        origin.socket.patience = LONGEST_SILENCE;
+        origin.execute(&format!("DROP_REPLICATION_SLOT {}_t", self.own())).await
     }
 
     pub async fn stream(&self, origin: &mut OriginConnection, slot: &str, position: u64) -> Result<()> {
