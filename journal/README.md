@@ -404,6 +404,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [E-8: The `DELETE` that erases a row leaves its key on every log node](bugs/e-8-erased-key-in-the-heat.md)
 - [E-9: A suspended rollup writes a row's value to `node.log`](bugs/e-9-row-in-a-log-file.md)
 - [E-10: After `DROP` and `UNDROP`, the past ignores what was done to the table](bugs/e-10-undropped-table-is-a-stranger.md)
+- [A-541: A former owner keeps its grants](bugs/a-541-a-former-owner-keeps-its-grants.md)
+- [A-542: An open snapshot outlasts a `REVOKE` on an undropped table](bugs/a-542-a-snapshot-outlasts-a-revoke.md)
+- [A-544: A former owner reads the past of a table that `1cfe6aed` undropped](bugs/a-544-the-past-of-an-old-undrop.md)
 - [E-11: A view whose owner has lost its table can still be read in the past](bugs/e-11-view-outlives-its-owners-right.md)
 - [E-12: The history shows a password that has spaces round its `=`](bugs/e-12-password-with-spaces.md)
 - [E-13: `current_user` keeps its old name after `ALTER ROLE … RENAME`](bugs/e-13-current-user-after-a-rename.md)

@@ -33,6 +33,7 @@ pub struct PastCatalogs {
 
 pub struct PastCatalog {
     pub catalog: Catalog,
+    pub data_version: u16,
     checkpoint: Checkpoint,
     snapshots: Mutex<Vec<Weak<Catalog>>>,
 }
@@ -71,7 +72,8 @@ impl PastCatalogs {
         if let Some(found) = self.find(checkpoint) {
             return Ok(found);
         }
-        let decoded = Manifest::read_as_history(store, cores, checkpoint).await?.state.catalog;
+        let read = Manifest::read_as_history(store, cores, checkpoint).await;
+        let (data_version, decoded) = read.map(|manifest| (manifest.version, manifest.state.catalog))?;
         // The others are weighed again, since the present may have let go of what they shared with it.
         let others = Vec::from_iter(self.kept.lock().iter().map(|it| (it.checkpoint.lsn, it.catalog.clone())));
         let weigh = move || {
@@ -93,7 +95,12 @@ impl PastCatalogs {
         if total_bytes > self.limit_bytes && !kept.is_empty() {
             return Err(Error::over_budget("queries of other snapshots fill this node's memory for reading the past"));
         }
-        let read = Arc::new(PastCatalog { catalog, checkpoint: checkpoint.clone(), snapshots: Mutex::default() });
+        let read = Arc::new(PastCatalog {
+            catalog,
+            data_version,
+            checkpoint: checkpoint.clone(),
+            snapshots: Mutex::default(),
+        });
         kept.push_back(read.clone());
         Ok(read)
     }

@@ -52,12 +52,17 @@ pub enum AccessDdl {
     SetOwner {
         relation: RelationName,
         owner: String,
+        /// Whether the old owner loses its grants too. Only older entries lack this.
+        #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+        takes_grants: bool,
     },
     /// Has no effect if the cluster has a key already.
     OfferDecoyKey(Secret),
     SetSchemaOwner {
         schema: String,
         owner: String,
+        #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+        takes_grants: bool,
     },
     /// As `SetPrivileges`, for the objects that `creator` makes from now on.
     SetDefaults {
@@ -91,6 +96,14 @@ pub enum RoleOption {
 }
 
 impl AccessDdl {
+    pub fn set_owner(relation: RelationName, owner: String) -> Self {
+        Self::SetOwner { relation, owner, takes_grants: true }
+    }
+
+    pub fn set_schema_owner(schema: String, owner: String) -> Self {
+        Self::SetSchemaOwner { schema, owner, takes_grants: true }
+    }
+
     /// Checks that `actor` may run the statement, and returns the edits that it comes to.
     pub(crate) fn edits(&self, catalog: &Catalog, actor: RoleId) -> Result<Vec<Edit>> {
         let mut edits = Vec::from_iter(self.access_edits(catalog, actor)?.into_iter().map(Edit::Access));
@@ -139,7 +152,7 @@ impl AccessDdl {
                 }
                 Ok(vec![AccessEdit::PutDefaults(objects.clone(), Arc::new(acl))])
             }
-            Self::SetOwner { relation, owner: name } => {
+            Self::SetOwner { relation, owner: name, takes_grants } => {
                 let object = Object::Relation(relation.clone());
                 let acl = owned_acl(catalog, actor, &object)?;
                 let owner = new_owner(access, actor, name)?;
@@ -148,21 +161,25 @@ impl AccessDdl {
                 }
                 // A relation's first list is taken for its creation, and so would not count as a revocation.
                 let is_first = !access.relations.contains_key(relation) && owner != acl.owner;
-                let lists = is_first.then(|| acl.clone()).into_iter().chain([Acl { owner, ..acl }]);
+                let lists = is_first.then(|| acl.clone()).into_iter().chain([with_owner(acl, owner, *takes_grants)]);
                 Ok(lists.map(|acl| AccessEdit::PutAcl(object.clone(), Arc::new(acl))).collect())
             }
-            Self::SetSchemaOwner { schema, owner } => {
+            Self::SetSchemaOwner { schema, owner, takes_grants } => {
                 let object = Object::Namespace(schema.clone());
                 let acl = owned_acl(catalog, actor, &object)?;
                 let owner = new_owner(access, actor, owner)?;
                 access.check_database(actor, Privileges::CREATE)?;
-                Ok(vec![AccessEdit::PutAcl(object, Arc::new(Acl { owner, ..acl }))])
+                Ok(vec![AccessEdit::PutAcl(object, Arc::new(with_owner(acl, owner, *takes_grants)))])
             }
             Self::NoteRevocation | Self::ReassignDeparted { .. } => Ok(vec![AccessEdit::NoteRevocation]),
             Self::OfferDecoyKey(_) if access.decoy_key.is_some() => Ok(Vec::new()),
             Self::OfferDecoyKey(key) => Ok(vec![AccessEdit::SetDecoyKey(key.clone())]),
         }
     }
+}
+
+fn with_owner(acl: Acl, owner: RoleId, takes_grants: bool) -> Acl {
+    if takes_grants { acl.given_to(owner) } else { Acl { owner, ..acl } }
 }
 
 fn reassign_departed(catalog: &Catalog, actor: RoleId, old: &str, new: &str) -> Result<Option<LineageEdit>> {

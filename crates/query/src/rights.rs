@@ -119,7 +119,7 @@ impl Rights {
 /// about it.
 fn present_name(name: &RelationName, older: &Catalog, present: &Catalog) -> Option<RelationName> {
     let found = match older.names.get(name) {
-        Some(Relation::Table(id)) => present.tables.get(id).map(|table| &table.name),
+        Some(Relation::Table(id)) => present.successor_of(&older.tables[id]).map(|table| &table.name),
         Some(Relation::View(old)) if present.view_named(name).is_some_and(|view| view.id == old.id) => Some(name),
         Some(Relation::View(old)) => {
             present.views().find(|(_, view)| view.id.is_some() && view.id == old.id).map(|(name, _)| name)
@@ -133,7 +133,7 @@ fn present_name(name: &RelationName, older: &Catalog, present: &Catalog) -> Opti
 fn last_privileges<'a>(name: &RelationName, older: &Catalog, present: &'a Catalog) -> Result<(&'a Acl, &'a Acl)> {
     let found = match present_name(name, older, present) {
         Some(name) => Some((present.access.relation(&name), present.access.schema(name.schema()))),
-        None => older.names.get(name).and_then(|relation| present.last_privileges(relation)),
+        None => present.last_privileges(name, older),
     };
     found
         .ok_or_else(|| Error::retry(format!("{name} has been dropped since the snapshot, and its privileges are lost")))

@@ -129,6 +129,14 @@ impl Acl {
         Self { owner, grants: BTreeMap::new() }
     }
 
+    /// As in PostgreSQL, what an owner was granted counts as part of owning, and goes with that.
+    pub fn given_to(mut self, owner: RoleId) -> Self {
+        if owner != self.owner {
+            self.grants.remove(&self.owner);
+        }
+        Self { owner, ..self }
+    }
+
     /// Grants or revokes.
     pub fn set(&mut self, grantee: RoleId, privileges: Privileges, is_granted: bool) {
         let held = self.grants.entry(grantee).or_default();

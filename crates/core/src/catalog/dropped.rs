@@ -33,6 +33,7 @@ struct DroppedObject {
 /// What an object is known by, whatever it is called.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum CatalogId {
+    /// Its [identity](super::Table::identity).
     Table(TableId),
     View(u64),
     Namespace(u64),
@@ -40,9 +41,9 @@ enum CatalogId {
 
 impl CatalogId {
     /// A view from before data version 11 has none.
-    fn of(relation: &Relation) -> Option<Self> {
-        match relation {
-            Relation::Table(id) => Some(Self::Table(*id)),
+    fn of(name: &RelationName, catalog: &Catalog) -> Option<Self> {
+        match catalog.names.get(name)? {
+            Relation::Table(id) => Some(Self::Table(catalog.tables[id].identity())),
             Relation::View(view) => view.id.map(Self::View),
         }
     }
@@ -67,16 +68,16 @@ impl DroppedObjects {
         self.weight = self.objects.pop_front().map_or(0, |oldest| self.weight.saturating_sub(oldest.weight()));
     }
 
-    /// A schema that is renamed is dropped under its old name, so the latest counts.
+    /// A schema that is renamed is dropped under its old name, and a table may be dropped again after `UNDROP`, so the latest counts.
     fn find(&self, id: CatalogId) -> Option<&DroppedObject> {
         self.objects.iter().rev().find(|object| object.id == id)
     }
 }
 
 impl Catalog {
-    /// The last privileges on a table or view that has been dropped, and those on the schema that it was then in.
-    pub fn last_privileges(&self, relation: &Relation) -> Option<(&Acl, &Acl)> {
-        let dropped = self.dropped.find(CatalogId::of(relation)?)?;
+    /// The last privileges on a table or view of an `older` catalog that has been dropped, and those on the schema that it was then in.
+    pub fn last_privileges(&self, name: &RelationName, older: &Catalog) -> Option<(&Acl, &Acl)> {
+        let dropped = self.dropped.find(CatalogId::of(name, older)?)?;
         let schema = match self.namespaces.by_name.iter().find(|(_, namespace)| namespace.id == dropped.schema) {
             Some((name, _)) => self.access.schema(name),
             None => &self.dropped.find(CatalogId::Namespace(dropped.schema))?.acl,
@@ -86,7 +87,7 @@ impl Catalog {
 
     /// Call it before the relation is removed.
     pub(super) fn note_dropped_relation(&mut self, at: Lsn, name: &RelationName) {
-        if let Some(id) = self.names.get(name).and_then(CatalogId::of)
+        if let Some(id) = CatalogId::of(name, self)
             && let Some(schema) = self.lasting_schema(name.schema())
         {
             self.dropped.push(DroppedObject { at, id, schema, acl: self.access.relation(name).clone() });

@@ -85,6 +85,19 @@ pub enum LineageEdit {
 }
 
 impl Catalog {
+    /// What a table of an older catalog is in this one, under any name or id.
+    pub fn successor_of(&self, table: &Table) -> Option<&Arc<Table>> {
+        self.tables.get(&table.id).or_else(|| self.tables.values().find(|it| it.identity() == table.identity()))
+    }
+
+    /// Whether a dropped table, as this data version saved it, may have come back and no longer be the role's. Before version 17
+    /// nothing recorded an `UNDROP`, so any later relative may be this very table.
+    pub fn may_be_anothers_now(&self, dropped: &Table, data_version: u16, role: RoleId) -> bool {
+        let is_anothers = |it: &Table| !self.access.has_rights_of(role, self.access.relation(&it.name).owner);
+        data_version < 17
+            && self.tables.values().any(|it| it.id > dropped.id && it.is_related_to(dropped) && is_anothers(it))
+    }
+
     pub(super) fn edit_lineage(&mut self, edit: &LineageEdit) {
         match edit {
             LineageEdit::Undrop { table, lineage, acl } => {

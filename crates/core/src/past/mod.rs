@@ -25,6 +25,8 @@ pub struct Past {
     role: RoleId,
     /// The checkpoint's catalog, with the role and with today's schemas.
     pub then: Catalog,
+    /// That of the build which wrote it.
+    data_version: u16,
     pub now: Arc<Catalog>,
     /// By their identities.
     tables_then: BTreeMap<TableId, Arc<Table>>,
@@ -36,7 +38,7 @@ pub struct Past {
 }
 
 impl Past {
-    pub fn new(role: RoleId, then: &Catalog, now: Arc<Catalog>) -> Self {
+    pub fn new(role: RoleId, then: &Catalog, data_version: u16, now: Arc<Catalog>) -> Self {
         let by_identity = |catalog: &Catalog| {
             let tables = catalog.tables.values().filter(|table| table.name.schema() != COPIES_SCHEMA);
             tables.map(|table| (table.identity(), table.clone())).collect()
@@ -52,6 +54,7 @@ impl Past {
             views_then: then.views().filter_map(|(name, view)| Some((view.id?, name.clone()))).collect(),
             refusals: BTreeMap::new(),
             then,
+            data_version,
             now,
         }
     }

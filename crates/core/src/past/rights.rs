@@ -142,10 +142,11 @@ impl Past {
         if !self.has_revocations() {
             return Some((&table.name, self.then.access.relation(&table.name).owner));
         }
-        self.now.history.departed.iter().find_map(|(departure, it)| match departure {
+        let (name, owner) = self.now.history.departed.iter().find_map(|(departure, it)| match departure {
             Departure::Dropped(name) if it.identity() == table.identity() && !it.is_undropped => Some((name, it.owner)),
             _ => None,
-        })
+        })?;
+        (!self.now.may_be_anothers_now(table, self.data_version, owner)).then_some((name, owner))
     }
 
     /// Whether the role owns a table of then today, or owned it last.

@@ -241,10 +241,10 @@ impl Ddl {
                     object.into_iter().chain((grantee != PUBLIC).then(|| role(grantee))).collect()
                 }
                 // `REASSIGN OWNED` chooses what to give away by its present owner.
-                AccessDdl::SetOwner { relation, owner: new } => {
+                AccessDdl::SetOwner { relation, owner: new, .. } => {
                     vec![identity(relation), role(new), owner(Object::Relation(relation.clone()))]
                 }
-                AccessDdl::SetSchemaOwner { schema: name, owner: new } => {
+                AccessDdl::SetSchemaOwner { schema: name, owner: new, .. } => {
                     vec![schema(name), role(new), owner(Object::Namespace(name.clone()))]
                 }
                 AccessDdl::SetDefaults { creator, objects, grantee, .. } => {

@@ -57,7 +57,7 @@ impl Session {
         let reader = self.server.engine.reader();
         let reading = self.server.past_catalogs.read(reader.store(), reader.cores(), &chosen.checkpoint, now.clone());
         let then = self.client.watch(reading).await?;
-        let mut past = Past::new(self.variables.query.role, &then.catalog, now);
+        let mut past = Past::new(self.variables.query.role, &then.catalog, then.data_version, now);
         let snapshot = then.snapshot(catalog_to_query(&mut past, refit_view));
         Ok(QueryScope { past: Some(Arc::new(past)), ..QueryScope::at(reader.kept(snapshot)) })
     }

@@ -197,7 +197,7 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                 notice = Some(skipped);
             } else if is_given {
                 // The owner goes by its name, because the id of a role that this transaction creates is only a prediction.
-                workspace.push_ddl(Ddl::Access(AccessDdl::SetSchemaOwner { schema: name, owner })).await?;
+                workspace.push_ddl(Ddl::Access(AccessDdl::set_schema_owner(name, owner))).await?;
             }
             "CREATE SCHEMA"
         }
@@ -216,9 +216,7 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
             "ALTER SCHEMA"
         }
         NamingRequest::SetSchemaOwner { name, owner } => {
-            workspace
-                .push_ddl(Ddl::Access(AccessDdl::SetSchemaOwner { schema: name, owner: role_name(owner)? }))
-                .await?;
+            workspace.push_ddl(Ddl::Access(AccessDdl::set_schema_owner(name, role_name(owner)?))).await?;
             "ALTER SCHEMA"
         }
         NamingRequest::AlterRelation { kind, if_exists, name: written, change } => {
@@ -258,9 +256,7 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                     let old = catalog.view_named(&name).ok_or_else(|| wrong_kind(&name, "view"))?;
                     Ddl::CreateView { view: View { is_barrier, ..View::clone(old) }, name, or_replace: true }
                 }
-                RelationChange::Owner(owner) => {
-                    Ddl::Access(AccessDdl::SetOwner { relation: name.clone(), owner: role_name(owner)? })
-                }
+                RelationChange::Owner(owner) => Ddl::Access(AccessDdl::set_owner(name.clone(), role_name(owner)?)),
             };
             let new_name = if let Ddl::Naming(NamingDdl::Rename { to, .. }) = &ddl { Some(to.clone()) } else { None };
             new_name.iter().try_for_each(|name| super::sequence_names::check_free(&catalog, name))?;

@@ -156,7 +156,7 @@ impl PastStatement<'_> {
         let (origin, table, notice) = match as_of {
             Some(text) => {
                 let (origin, described) = self.origin_as_of(&text).await?;
-                let past = Past::new(role, origin.catalog(), now.clone());
+                let past = Past::new(role, origin.catalog(), origin.manifest.version, now.clone());
                 let table = self.find(&past, of).map_err(|error| error.context(format!("in {described}")))?;
                 (origin, table, Some(format!("cloning from {described}")))
             }
@@ -179,7 +179,7 @@ impl PastStatement<'_> {
         };
         self.now = self.workspace.refresh().await?;
         self.seen = self.workspace.catalog_lsn();
-        let past = Past::new(role, origin.catalog(), self.now.clone());
+        let past = Past::new(role, origin.catalog(), origin.manifest.version, self.now.clone());
         self.authorize_read(&past, &table).await?;
         let table = past.visible_part(&table)?;
         self.create(&name, origin.catalog(), &table, false).await?;
@@ -211,7 +211,7 @@ impl PastStatement<'_> {
         let (origin, table, notice) = match as_of {
             Some(text) => {
                 let (origin, described) = self.origin_as_of(&text).await?;
-                let past = Past::new(role, origin.catalog(), now.clone());
+                let past = Past::new(role, origin.catalog(), origin.manifest.version, now.clone());
                 let table =
                     self.find_to_restore(&past, written, name).map_err(|it| it.context(format!("in {described}")))?;
                 self.authorize_read(&past, &table).await?;
@@ -274,12 +274,8 @@ impl PastStatement<'_> {
         self.check_creatable(&name)?;
         let (origin, departed) = self.departed(Departure::Dropped(name.clone()), &name, absent).await?;
         let table = origin.catalog().tables[&departed.stand_in].clone();
-        // Before data version 17 nothing recorded an `UNDROP`, so any later relative may be this very table.
-        let is_anothers_now = |it: &Arc<Table>| {
-            (it.id > departed.table && it.is_related_to(&table))
-                && self.now.access.check_owner(self.role, &Object::Relation(it.name.clone())).is_err()
-        };
-        if origin.manifest.version < 17 && self.now.tables.values().any(is_anothers_now) {
+        let dropped = Table { id: departed.table, ..Table::clone(&table) };
+        if self.now.may_be_anothers_now(&dropped, origin.manifest.version, self.role) {
             return Err(denied(format!(
                 "permission denied to undrop {name}, perhaps a second time: this needs SUPERUSER"
             )));
@@ -290,7 +286,6 @@ impl PastStatement<'_> {
             (AdoptionKind::Clone, Some("it has been undropped before"))
         } else {
             self.judged_at = Some(self.seen);
-            let dropped = Table { id: departed.table, ..Table::clone(&table) };
             let lineage = Arc::new(TableLineage::after(&dropped, &table.schema.columns));
             // A `REVOKE` from all tables could not reach this one.
             let doubt = self.now.access.has_revoked_since(departed.at);

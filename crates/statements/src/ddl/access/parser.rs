@@ -344,8 +344,8 @@ impl AccessParser<'_> {
         let Some((catalog, _)) = self.scope else { return Ok(Vec::new()) };
         let is_owned = |object: &Object| old_owners.contains(&catalog.access.acl(object).owner);
         let reassign = |object| match object {
-            Object::Relation(relation) => Some(AccessDdl::SetOwner { relation, owner: owner.clone() }),
-            Object::Namespace(schema) => Some(AccessDdl::SetSchemaOwner { schema, owner: owner.clone() }),
+            Object::Relation(relation) => Some(AccessDdl::set_owner(relation, owner.clone())),
+            Object::Namespace(schema) => Some(AccessDdl::set_schema_owner(schema, owner.clone())),
             Object::PublicSchema | Object::Database => None,
         };
         let names = old_owners.iter().map(|old| catalog.access.roles[old].name.clone());
