@@ -250,6 +250,8 @@ def a_copy_from_mysql_goes_on_within_a_table_whose_key_is_text():
 def play(seed, rounds, is_mysql):
     """The usual random test, in which a third of a copy's requests are cut."""
     draw = random.Random(seed)
+    # A source rests for up to ten seconds after each cut, and a table may have dozens of partitions.
+    source_random.SETTLING_SECONDS = 600
     with contextlib.ExitStack() as stack:
 
         def detour(url):

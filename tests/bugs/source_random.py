@@ -22,6 +22,7 @@ from harness import Cluster, case, happens, outcome, until
 from source_history import RestorableOrigin, published
 from sources import state
 
+SETTLING_SECONDS = 90
 TABLES = "plain", "whole", "parted", "beat"
 SCHEMA = """CREATE TYPE mood AS ENUM ('m0');
     CREATE TABLE plain (id int PRIMARY KEY, n int, mood mood, body text); ALTER TABLE plain ALTER body SET STORAGE EXTERNAL;
@@ -230,7 +231,7 @@ class Trial:
         for it in self.databases:
             it.run(f"UPDATE beat SET n = {next(it.numbers)}")
         with self.cluster.connect() as client:
-            has_ended_equal = happens(is_equal, 90)
+            has_ended_equal = happens(is_equal, SETTLING_SECONDS)
             ends = [(state(client, it.name), sorted(it.state ^ seen.get(it.name, set()))[:6]) for it in self.databases]
             assert has_ended_equal, f"the sources and their differences are {ends}, after {story}"
         while self.reads:
