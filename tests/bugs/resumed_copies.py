@@ -18,7 +18,7 @@ import urllib.request
 
 import source_mysql_random
 import source_random
-from harness import Cluster, case, happens, outcome, until
+from harness import Cluster, case, happens, until
 from source_history import RestorableOrigin
 from source_mysql import PORT, URL
 from source_mysql_history import RestorableMysql

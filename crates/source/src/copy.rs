@@ -1,21 +1,21 @@
 //! A copy of PostgreSQL's tables. It reads them by ranges of their pages, in the snapshot of a new slot.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use futures::FutureExt;
-use postgres_protocol::escape::{escape_identifier, escape_literal};
+use postgres_protocol::escape::escape_literal;
 use silt_core::catalog::{MirrorState, MirroredTable, OriginTable, PartialCopy, SourceSlot};
 use silt_core::{Error, Result};
 use silt_log::ddl::SourceEvent;
 
-use crate::changes::MirrorRows;
-use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableRange, TableToCopy};
+use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RowCopy, TableRange, TableToCopy};
 use crate::follow::{CopyPoint, catch_up, stamp_copy};
 use crate::install::install;
+use crate::leaf_range::LeafRange;
 use crate::look::look;
 use crate::mend::{forget_unmendable, mend};
 use crate::postgres::connection::OriginConnection;
-use crate::postgres::describe::{FoundLeaf, FoundTable, describe};
+use crate::postgres::describe::{FoundTable, describe};
 use crate::postgres::slot::ExportedSnapshot;
 use crate::postgres::updates::has_renamed_new_label;
 use crate::resume::{self, CopyNotes};
@@ -165,57 +165,4 @@ async fn divide(
         connections.push(connection);
     }
     Ok(RowCopy { tables: tables.to_vec(), sizes, ranges, connections })
-}
-
-pub(crate) struct LeafRange {
-    pub leaf: FoundLeaf,
-    pub condition: String,
-}
-
-impl RangeReader for OriginConnection {
-    type Range = LeafRange;
-
-    async fn prepare(&mut self, table: &OriginTable, LeafRange { leaf, condition }: &LeafRange) -> Result<String> {
-        lock_unchanged(self, leaf).await?;
-        let columns = Vec::from_iter(table.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
-        Ok(format!("SELECT {columns} FROM ONLY {} WHERE {condition}", leaf.quoted_name))
-    }
-
-    async fn ask(&mut self, sql: &str) -> Result<()> {
-        self.start(sql).await
-    }
-
-    async fn read_row(&mut self, _: &OriginTable, rows: &mut MirrorRows) -> Result<bool> {
-        let Some(mut row) = self.next_row().await? else { return Ok(false) };
-        (0..rows.width()).try_for_each(|column| rows.set(column, row.value()?.as_deref())).map(|()| true)
-    }
-
-    async fn finish(mut self) -> Result<()> {
-        commit_unless_relabelled(&mut self).await
-    }
-}
-
-/// An enum's value is spelled by its present label, whatever the snapshot has.
-async fn commit_unless_relabelled(origin: &mut OriginConnection) -> Result<()> {
-    let labels = "SELECT oid, xmin FROM pg_enum";
-    let old = BTreeMap::from_iter(origin.query(labels).await?.into_iter().map(|[oid, writer]| (oid, writer)));
-    let new = origin.query(&format!("COMMIT; {labels}")).await?;
-    match new.iter().all(|[oid, writer]| old.get(oid).is_none_or(|old| old == writer)) {
-        true => Ok(()),
-        false => Err(Error::retry("a label of an enum was renamed after the copy began")),
-    }
-}
-
-/// A query finds its table and columns by their present names, and a table that was rewritten after the snapshot reads as empty in it.
-async fn lock_unchanged(origin: &mut OriginConnection, leaf: &FoundLeaf) -> Result<()> {
-    let FoundLeaf { quoted_name, oid, file, .. } = leaf;
-    let sql = format!(
-        "LOCK TABLE ONLY {quoted_name} IN ACCESS SHARE MODE;
-        SELECT pg_relation_filenode({}) = {file} AND bool_and(attname::text IS NOT DISTINCT FROM
-            (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3])
-        FROM pg_attribute WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped",
-        escape_literal(quoted_name)
-    );
-    let [is_unchanged] = origin.query_one(&sql).await?;
-    if is_unchanged == "t" { Ok(()) } else { Err(Error::retry("the table was altered after its copy began")) }
 }

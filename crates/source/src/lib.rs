@@ -23,6 +23,7 @@ mod followed;
 mod home;
 mod install;
 mod kafka;
+mod leaf_range;
 mod look;
 mod manage;
 mod mend;

@@ -17,9 +17,9 @@ use silt_txn::table_write::keys_of;
 use tokio::time::{Instant, timeout};
 
 use crate::changes::MirrorRows;
-use crate::copy::LeafRange;
 use crate::copy_rows::{RangeReader, TableToCopy, commit_batch, fill};
 use crate::followed::{FollowedTable, has_key_of};
+use crate::leaf_range::LeafRange;
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::{SentRow, SentShape, SentValue, StreamEvent};
@@ -83,7 +83,7 @@ pub(crate) async fn mend(
         return Err(Error::retry(flaw));
     }
     let resumed = tables.iter().filter(|table| run.source.partial_table(table.place).is_some());
-    let mut changes = ChangedKeys {
+    let mut changes = KeysToMend {
         tables: resumed.map(|table| (table.found.table.oid, MendedTable::new(table))).collect(),
         just_described: None,
         is_in_transaction: false,
@@ -101,7 +101,7 @@ pub(crate) async fn mend(
     Ok(spoiled)
 }
 
-struct ChangedKeys<'a> {
+struct KeysToMend<'a> {
     /// By their oids.
     tables: BTreeMap<u32, MendedTable<'a>>,
     /// What the last event described. If a row of another table follows, this is the partition that the row is in.
@@ -113,7 +113,7 @@ struct ChangedKeys<'a> {
     bytes: usize,
 }
 
-impl ChangedKeys<'_> {
+impl KeysToMend<'_> {
     /// Returns the place of a table whose changes cannot be told by its key, here and below.
     async fn mend_all(
         &mut self,

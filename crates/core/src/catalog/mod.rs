@@ -18,7 +18,6 @@ mod lineage;
 mod load;
 mod member;
 mod namespace;
-mod partial_copy;
 mod pool;
 mod relation;
 mod roster;
@@ -49,7 +48,6 @@ pub use self::lineage::{LineageEdit, TableLineage};
 pub use self::load::{BulkLoad, Load, TableCopy};
 pub use self::member::{Member, MemberState, PoolName, Role};
 pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
-pub use self::partial_copy::{PartialCopy, PartialTable};
 pub use self::pool::{Pool, PoolEdit, PoolState};
 pub use self::relation::{Annotations, OnCommit, View};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
@@ -58,7 +56,8 @@ pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_s
 pub use self::shard::{RewriteStage, ShardRewrite};
 pub use self::source::{
     DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginKeyVersion, OriginPartition,
-    OriginTable, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot, SourceState,
+    OriginTable, PartialCopy, PartialTable, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot,
+    SourceState,
 };
 pub use self::tablet::{FoldScope, Job, JobOutput, Split, Tablet};
 pub use self::topic::{ChangeVersion, OriginTopic, SkippedRecords, TopicBackfill, TopicColumn};
