@@ -433,6 +433,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [H-43: `silt node --restore-from` cannot choose a snapshot](bugs/h-43-nodes-cannot-choose-a-snapshot.md)
 - [H-44: The packs of a saved pin are not read back](bugs/h-44-a-pins-pack-is-not-read-back.md)
 - [H-45: A moved store is not checked if its last mark is damaged](bugs/h-45-a-damaged-mark-hides-a-move.md)
+- [H-46: `UNDROP` gets `40001` for ever if a key index is damaged](bugs/h-46-a-copy-of-a-damaged-index.md)
+- [H-47: A damaged table keeps each starting query node from serving for two minutes](bugs/h-47-warming-a-damaged-table.md)
 - [A-350: A lost file that a later fold has replaced is never made again](bugs/a-350-a-replaced-file-is-lost.md)
 - [A-351: Some 500 clones expire the last hour's snapshots](bugs/a-351-clones-expire-snapshots.md)
 - [A-352: Dropping a damaged table frees no checkpoint while an old transaction is open](bugs/a-352-a-pin-needs-a-dropped-table.md)
@@ -493,6 +495,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [T-1: Idle sessions with `silt.as_of` take a query node past its memory](bugs/t-1-idle-readers-of-the-past.md)
 - [T-2: A restart with hundreds of materialized views passes `--memory`](bugs/t-2-a-restart-with-many-views.md)
 - [T-3: Writes that spill to a hung disk stop their node's other statements](bugs/t-3-writes-that-spill-to-a-hung-disk.md)
+- [C-21: One damaged table stops every table's checkpoints](bugs/c-21-a-damaged-table-stops-checkpoints.md)
 - [C-22: Key indexes fill both replicas' disks, and a drop does not free them](bugs/c-22-key-indexes-fill-the-disks.md)
 - [A-275: A query node that stops cuts transactions off after 20 s](bugs/a-275-a-short-drain.md)
 - [A-277: A steep shrink takes the delta nodes that stay past their memory](bugs/a-277-a-steep-shrink-of-delta-nodes.md)

@@ -6,6 +6,9 @@
 
 **Cause.** The scheduler plans the fold from the figures that it had before the damage. A job that begins seals a chunk, so the last manifest no longer has the tablet's state. After a vacuum, no older pack may be kept.
 
-**Open.** No fix has been tried. The scheduler could ask the replicas again before such a job, and the tablet's spans could be copied to a new pack.
+**Fix.** A checkpoint now [saves whatever the log has for the tablet](c-21-a-damaged-table-stops-checkpoints.md), the beginning and the end of a job included. After a vacuum, the leader copies the tablet's spans to new packs.
+A span that is itself damaged stays in its pack, so that the pack can be put back.
 
-**Tests.** The cases of A-451 and A-452.
+**Cost.** The scheduler still tries such folds, and each fails.
+
+**Tests.** The cases of A-451 and A-452, and C-21's of an erased row.

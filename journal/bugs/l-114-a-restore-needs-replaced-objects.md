@@ -7,8 +7,7 @@
 **Fixed for key indexes.** If a replaced file's index is missing or damaged, the delta node [makes it again](../../crates/delta/src/node/reindex.rs) from the Parquet file, which is kept for just as long. That is so too for a file that was both written
 and replaced since the checkpoint. It costs a read of the key and version columns, and about the memory of a job, for one file at a time.
 
-**Fixed for the checkpoints of other tables, if the damaged one is quiet.** A checkpoint [repeats the last manifest's entry](../../crates/delta/src/checkpoint/carried.rs) for a tablet that no entry has touched since. Each such checkpoint takes two attempts.
-If the table has been written, the log has the only copy of those rows, and is kept. To pass it then, a checkpoint would have to save that table's part of the log, which has not been tried.
+**Fixed for the checkpoints of other tables,** as [C-21](c-21-a-damaged-table-stops-checkpoints.md).
 
 **What is left.** An index that has markers, which only a table with a `version_column` can have, since its file lacks them. And the bitmap: a later one shows which rows are dead, but not which of them a replayed write found alive.
 The restore would have to begin at the swap, which gives chunks other names and positions than the other replica's.

@@ -125,7 +125,7 @@ def snapshot_beside_a_damaged_table(is_written):
         [index] = objects(cluster, "*.index")
         restart_delta_nodes(cluster, lambda: flip_a_bit(index))
         until(lambda: disks.answer(cluster, KEYS) == "XX001", what="the damage to show")
-        taken = outcome(cluster.connect(options=f"-c statement_timeout={15 if is_written else 90}s"), "CREATE SNAPSHOT later")
+        taken = outcome(cluster.connect(options="-c statement_timeout=90s"), "CREATE SNAPSHOT later")
         restart_delta_nodes(cluster, lambda: flip_a_bit(index))
         got = disks.answer(cluster, KEYS)
         assert got == [(1,), (2,)] + [(3,)] * is_written, f"the table gives {got}"
@@ -139,6 +139,6 @@ def a_damaged_table_that_is_not_written_holds_no_checkpoint_back():
 
 
 @case
-def the_log_is_kept_for_the_last_writes_of_a_damaged_table():
+def a_checkpoint_saves_the_last_writes_of_a_damaged_table():
     taken = snapshot_beside_a_damaged_table(is_written=True)
-    assert taken == "57014", f"a snapshot gave {taken}"
+    assert taken == "CREATE SNAPSHOT", f"a snapshot gave {taken}"

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, File};
 use silt_core::{Extent, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
 use silt_store::Store;
@@ -23,10 +23,12 @@ impl NeededLengths {
     }
 
     fn add_files(&mut self, catalog: &Catalog) {
-        for file in catalog.tablets.values().flat_map(|tablet| tablet.files.values()) {
-            self.add(&file.index.object, file.index.size_bytes);
-            self.add_extents(file.footer.iter().chain(file.bitmap.iter().map(|bitmap| &bitmap.extent)));
-        }
+        catalog.tablets.values().flat_map(|tablet| tablet.files.values()).for_each(|file| self.add_file(file));
+    }
+
+    fn add_file(&mut self, file: &File) {
+        self.add(&file.index.object, file.index.size_bytes);
+        self.add_extents(file.footer.iter().chain(file.bitmap.iter().map(|bitmap| &bitmap.extent)));
     }
 }
 
@@ -41,6 +43,7 @@ pub(crate) async fn check_whole(store: &Store, catalog: &Catalog, has_moved: boo
         // The output of its open jobs does not count, since they may have been aborted and collected.
         let manifest = Manifest::read(store, checkpoint).await?;
         needed.add_files(&manifest.state.catalog);
+        manifest.files_to_replay().for_each(|file| needed.add_file(file));
         needed.add_extents(manifest.pack_extents());
     }
     if has_moved && catalog.restores() > 0 {

@@ -26,7 +26,8 @@ pub enum Expected {
 pub type Expectations = BTreeMap<ObjectName, Arc<Expected>>;
 
 pub fn expected_by(manifest: &Manifest) -> Expectations {
-    let mut all = of_files(manifest.state.catalog.tablets.values().flat_map(|tablet| tablet.files.values()));
+    let files = manifest.state.catalog.tablets.values().flat_map(|tablet| tablet.files.values());
+    let mut all = of_files(files.chain(manifest.files_to_replay()));
     all.extend(of_packs(manifest));
     all
 }

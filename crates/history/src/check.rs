@@ -53,12 +53,17 @@ impl Findings {
         transfer.run(reads.collect()).await?.into_iter().try_for_each(|outcome| self.note(outcome).map(drop))
     }
 
-    /// Decodes every row, and compares the keys with each other and with the key indexes.
+    /// Decodes every row, and compares the keys with each other and with the key indexes. If a tablet was damaged when the manifest
+    /// was written, only its checksums are verified.
     pub async fn check_rows(&mut self, store: &Store, manifest: &Manifest, transfer: &ObjectTransfer) -> Result<()> {
         let catalog = &manifest.state.catalog;
         let (mut rounds, mut rows) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        if catalog.tablets.keys().any(|&id| manifest.tablet(id, store).is_err()) {
+            self.check_objects(store, manifest, &mut BTreeSet::new(), transfer).await?;
+        }
         for tablet in catalog.tablets.values() {
-            let (table, saved) = (&catalog.tables[&tablet.table], manifest.tablet(tablet.id, store));
+            let Ok(saved) = manifest.tablet(tablet.id, store) else { continue };
+            let table = &catalog.tables[&tablet.table];
             rounds
                 .entry(rows / ROWS_AT_ONCE)
                 .or_default()

@@ -91,7 +91,7 @@ impl Copier<'_> {
 
     /// The tablet's shared files, numbered from `first_serial`, and its new ones, which are yet to be numbered.
     async fn copy(self, tablet: &Tablet, first_serial: u32) -> Result<(Vec<File>, Vec<Arc<File>>)> {
-        let saved = self.manifest.tablet(tablet.id, &self.loader.context.store);
+        let saved = self.manifest.tablet(tablet.id, &self.loader.context.store)?;
         let (items, packed_bytes) = saved.packed_items_and_bytes();
         let bitmap_bytes: u64 = tablet.files.values().take(BITMAPS_PER_OBJECT).map(|it| u64::from(it.rows) / 4).sum();
         let memory_bytes = items * MEMORY_PER_ITEM + packed_bytes * MEMORY_PER_PACKED_BYTE + bitmap_bytes;

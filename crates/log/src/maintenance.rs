@@ -115,6 +115,7 @@ pub enum Maintenance {
     Pool(PoolName, PoolEdit),
     /// `VACUUM FULL` is about to begin on this table.
     NoteErasure(TableId),
+    SetBacklogged(BTreeSet<TabletId>),
 }
 
 /// A change to what is [kept of the past](silt_core::catalog::KeptHistory).
@@ -228,6 +229,7 @@ impl Maintenance {
                 | FinishCheckpoint(_)
                 | RaiseHorizon { .. }
                 | ForgetRetired { .. }
+                | SetBacklogged(_)
         ) || matches!(
             self,
             Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }

@@ -3,13 +3,12 @@
 //!
 //! A `Retry` error means that the request did nothing, and may be sent again, perhaps to another leader.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Catalog;
 use silt_core::change::KeyHashes;
-use silt_core::{ClusterTaskId, Epoch, Lsn, NodeName, Result, TableId, TabletId, UnixMillis};
+use silt_core::{ClusterTaskId, Epoch, Lsn, NodeName, Result, TableId, UnixMillis};
 use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
@@ -53,7 +52,6 @@ requests! {
     IsResend: "log.is_resend" on Quick -> bool;
     GetCheckpointState: "log.cut" on Bulk -> CheckpointState;
     GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;
-    GetUntouchedTablets: "log.untouched" on Bulk -> BTreeSet<TabletId>;
     FindWrittenKeys: "log.written_keys" on Bulk -> Option<KeyHashes>;
 }
 
@@ -263,12 +261,6 @@ pub(crate) struct IsResend(pub SourcePosition);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetCheckpointState(pub Lsn);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetUntouchedTablets {
-    pub after: Lsn,
-    pub through: Lsn,
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetCatalog(pub Lsn);

@@ -177,6 +177,7 @@ pub enum Edit {
     },
     Lineage(LineageEdit),
     NoteErasure(TableId),
+    SetBacklogged(Arc<BTreeSet<TabletId>>),
 }
 
 impl Catalog {
@@ -315,6 +316,7 @@ impl Catalog {
             }
             &Edit::SetUnwitnessedMarks(count) => self.unwitnessed_marks = count,
             Edit::SetObjectors(names) => self.objectors.clone_from(names),
+            Edit::SetBacklogged(tablets) => self.backlogged = tablets.clone(),
             Edit::RaiseHorizon { to } => {
                 self.horizon = *to;
                 self.forget_dropped();

@@ -119,6 +119,9 @@ pub struct Catalog {
     /// all of them see it.
     #[serde(deserialize_with = "crate::version::since::<15, _, _>")]
     pub objectors: BTreeSet<NodeName>,
+    /// Damaged tablets for which checkpoints have saved as much of the log as a delta node could replay. Their tables take no writes.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub backlogged: Arc<BTreeSet<TabletId>>,
     /// Objects that the catalog stopped referring to, oldest first. Older snapshots and recovery may still need them.
     pub retired: Vector<Retired>,
     /// Whether the scheduler may start folds.
@@ -300,6 +303,7 @@ impl Catalog {
             line: LineMark::default(),
             unwitnessed_marks: 0,
             objectors: BTreeSet::new(),
+            backlogged: Arc::default(),
             retired: Vector::new(),
             folding: true,
             foreign_keys: ForeignKeys::default(),

@@ -41,7 +41,8 @@ fn fuzz_manifest() {
     let mut tablet =
         DeltaTablet::new(CHUNK.tablet, catalog.tablets[&CHUNK.tablet].hashes, Lsn(1), schema, Rules::default());
     tablet.capture_image(checkpoint_lsn);
-    let stored = StoredTablet { header: tablet.header(checkpoint_lsn).unwrap().clone(), spans: vec![vec![span()]] };
+    let stored =
+        StoredTablet { header: tablet.header(checkpoint_lsn).unwrap().clone(), spans: vec![vec![span()]], log: None };
     let state = CheckpointState {
         emptied: Vec::new(),
         lsn: checkpoint_lsn,

@@ -17,24 +17,27 @@ mod carried;
 mod fuzz;
 pub(crate) mod pack;
 mod saved;
+pub(crate) mod saved_log;
 pub(crate) mod spans;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, Checkpoint, MemberState};
+use silt_core::catalog::{Catalog, Checkpoint, File, MemberState};
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
 use silt_core::version::DATA_VERSION;
-use silt_core::{Error, Lsn, ObjectName, Result, TableId, TabletId};
+use silt_core::{Error, ErrorKind, Lsn, ObjectName, Result, TableId, TabletId};
 use silt_host::Cores;
-use silt_log::CheckpointState;
+use silt_log::{CheckpointState, LogClient};
 use silt_store::Store;
 
 pub use self::carried::CarriedTablets;
+use self::carried::Carrier;
 use self::pack::Pack;
 pub use self::saved::{SavedChunk, SavedSpan, SavedTablet};
+use self::saved_log::SavedLog;
 use self::spans::PackSpan;
 use crate::DeltaClient;
 use crate::tablet::image::{ImageHeader, Stream};
@@ -44,18 +47,23 @@ pub(crate) const FORMAT: Format = Format { name: "a checkpoint's manifest", magi
 /// Has the replicas write packs for an open checkpoint, and writes the manifest. The caller then proposes
 /// `FinishCheckpoint`.
 pub async fn write(delta: &DeltaClient, store: &Store, state: CheckpointState) -> Result<Checkpoint> {
-    write_carrying(delta, store, state, &CarriedTablets::default()).await
+    let answers = ask_replicas(delta, &state.catalog, &state, pack_for(&state)).await?;
+    let (tablets, lsn) = (answers.with(&CarriedTablets::default())?, state.lsn);
+    put(delta, store, Arc::new(Manifest { state, tablets, version: DATA_VERSION }), lsn).await
 }
 
 /// The same, although some tablets may be damaged.
 pub async fn write_carrying(
     delta: &DeltaClient,
     store: &Store,
+    log: &LogClient,
     state: CheckpointState,
-    carried: &CarriedTablets,
-) -> Result<Checkpoint> {
-    let (catalog, pack) = (state.catalog.clone(), pack_for(&state));
-    save(delta, store, &catalog, state, pack, carried).await
+) -> Result<(Checkpoint, CarriedTablets)> {
+    let answers = ask_replicas(delta, &state.catalog, &state, pack_for(&state)).await?;
+    let carried =
+        Carrier { host: &delta.replicas.host, log, store, open: &state }.carry(answers.damaged.clone()).await?;
+    let (tablets, lsn) = (answers.with(&carried)?, state.lsn);
+    Ok((put(delta, store, Arc::new(Manifest { state, tablets, version: DATA_VERSION }), lsn).await?, carried))
 }
 
 fn pack_for(CheckpointState { lsn, catalog, .. }: &CheckpointState) -> Pack {
@@ -123,26 +131,31 @@ pub async fn write_pin(
     others: Vec<Checkpoint>,
     carried: &CarriedTablets,
 ) -> Result<Checkpoint> {
-    save(
-        delta,
-        store,
-        latest,
-        CheckpointState { lsn: at, catalog, sources: Vec::new(), at: None, steady_time: None, emptied: Vec::new() },
-        Pack { open_checkpoint, others, repack_before: Lsn::ZERO, has_departed: false },
-        carried,
-    )
-    .await
+    let state =
+        CheckpointState { lsn: at, catalog, sources: Vec::new(), at: None, steady_time: None, emptied: Vec::new() };
+    let pack = Pack { open_checkpoint, others, repack_before: Lsn::ZERO, has_departed: false };
+    let tablets = ask_replicas(delta, latest, &state, pack).await?.with(carried)?;
+    put(delta, store, Arc::new(Manifest { state, tablets, version: DATA_VERSION }), open_checkpoint).await
 }
 
-/// Writes the packs and the manifest for `state`. The `latest` catalog says which replicas to ask.
-async fn save(
-    delta: &DeltaClient,
-    store: &Store,
-    latest: &Catalog,
-    state: CheckpointState,
-    pack: Pack,
-    carried: &CarriedTablets,
-) -> Result<Checkpoint> {
+#[derive(Default)]
+struct Answers {
+    stored: BTreeMap<TabletId, StoredTablet>,
+    damaged: BTreeMap<TabletId, Error>,
+}
+
+impl Answers {
+    /// Fails for a damaged tablet that is not carried.
+    fn with(mut self, carried: &CarriedTablets) -> Result<BTreeMap<TabletId, StoredTablet>> {
+        for (id, damage) in self.damaged {
+            self.stored.insert(id, carried.0.get(&id).cloned().ok_or(damage)?);
+        }
+        Ok(self.stored)
+    }
+}
+
+/// Has the packs for `state` written. The `latest` catalog says which replicas to ask.
+async fn ask_replicas(delta: &DeltaClient, latest: &Catalog, state: &CheckpointState, pack: Pack) -> Result<Answers> {
     let catalog = state.catalog.clone();
     let checkpoint_lsn = state.lsn;
     // Each request goes to one replica. Most bytes are in tables that have split, so their tablets are divided between
@@ -158,15 +171,22 @@ async fn save(
         let questions = tablets.iter().map(|&id| (id, pack.clone())).collect();
         let tablets = tablets.clone();
         async move {
-            let answers = tablets.into_iter().zip(delta.ask_each(latest, checkpoint_lsn, questions).await);
-            answers
-                .map(|(id, answer)| answer.or_else(|error| carried.instead_of(id, error)))
-                .collect::<Result<Vec<_>>>()
+            let mut answers = Answers::default();
+            for (id, answer) in tablets.into_iter().zip(delta.ask_each(latest, checkpoint_lsn, questions).await) {
+                match answer {
+                    Err(damage) if damage.kind == ErrorKind::Corrupt => drop(answers.damaged.insert(id, damage)),
+                    stored => drop(answers.stored.insert(id, stored?)),
+                }
+            }
+            Ok::<_, Error>(answers)
         }
     };
-    let stored = futures::future::try_join_all(Vec::from_iter(requests.values().map(ask))).await?;
-    let tablets = requests.into_values().flatten().zip(stored.into_iter().flatten()).collect();
-    put(delta, store, Arc::new(Manifest { state, tablets, version: DATA_VERSION }), pack.open_checkpoint).await
+    let mut all = Answers::default();
+    for answers in futures::future::try_join_all(Vec::from_iter(requests.values().map(ask))).await? {
+        all.stored.extend(answers.stored);
+        all.damaged.extend(answers.damaged);
+    }
+    Ok(all)
 }
 
 async fn put(delta: &DeltaClient, store: &Store, manifest: Arc<Manifest>, open_checkpoint: Lsn) -> Result<Checkpoint> {
@@ -188,11 +208,14 @@ pub struct Manifest {
     pub version: u16,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StoredTablet {
     pub header: ImageHeader,
     /// For each of the header's streams, in order and with no gaps.
     pub spans: Vec<Vec<PackSpan>>,
+    /// What must still be applied, up to the manifest's LSN.
+    #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
+    pub log: Option<Box<SavedLog>>,
 }
 
 impl Manifest {
@@ -212,11 +235,21 @@ impl Manifest {
         cores.foreground(decode).await
     }
 
-    /// Every object that recovery from it needs, but for the manifest itself: packs, and the catalog's files.
+    /// Every object that recovery from it needs, but for the manifest itself: packs, and files.
     pub fn objects(&self) -> BTreeSet<ObjectName> {
         let catalog = &self.state.catalog;
         let announced = catalog.jobs.values().filter_map(|job| job.output.as_ref()).flat_map(|output| output.objects());
-        catalog.file_objects().chain(announced).chain(self.packs()).cloned().collect()
+        let replayed = self.files_to_replay().flat_map(|file| file.objects());
+        catalog.file_objects().chain(announced).chain(replayed).chain(self.packs()).cloned().collect()
+    }
+
+    fn saved_logs(&self) -> impl Iterator<Item = &SavedLog> {
+        self.tablets.values().filter_map(|stored| stored.log.as_deref())
+    }
+
+    /// The files that its [carried] tablets need. The catalog may have retired them long ago.
+    pub fn files_to_replay(&self) -> impl Iterator<Item = &Arc<File>> {
+        self.saved_logs().flat_map(SavedLog::files)
     }
 
     /// The pack of each span.
@@ -230,7 +263,8 @@ impl Manifest {
 
     pub(crate) fn streams(&self) -> impl Iterator<Item = (Stream, &[PackSpan])> {
         let streams = self.tablets.values().flat_map(|stored| stored.header.streams.iter().zip(&stored.spans));
-        streams.map(|((stream, _), spans)| (*stream, &spans[..]))
+        let steps = self.saved_logs().map(|log| (log.stream(), &log.spans[..]));
+        streams.map(|((stream, _), spans)| (*stream, &spans[..])).chain(steps)
     }
 
     /// Compressed, because thousands of tables repeat the same few pack names and columns.

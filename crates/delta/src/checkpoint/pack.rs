@@ -14,6 +14,7 @@ use super::StoredTablet;
 use super::spans::PackSpan;
 use crate::messages::TabletRequest;
 use crate::tablet::image::{Items, Stream};
+use crate::tablet::steps::SavedStep;
 
 pub(crate) const FORMAT: Format = Format { name: "a span of a pack", magic: *b"SPAK" };
 
@@ -44,5 +45,12 @@ pub(crate) fn decode(bytes: &[u8], stream: Stream, span: &PackSpan) -> Result<It
     match FORMAT.decode::<SpanContents>(bytes).map_err(|error| error.context(&span.extent.object))? {
         (found, range, items) if found == stream && range == span.items => Ok(items),
         _ => Err(Error::corrupt(format!("{} does not hold {stream:?} where it should", span.extent.object))),
+    }
+}
+
+pub(crate) fn decode_steps(bytes: &[u8], stream: Stream, span: &PackSpan) -> Result<Vec<SavedStep>> {
+    match decode(bytes, stream, span)? {
+        Items::Steps(steps) => Ok(steps),
+        _ => Err(Error::corrupt(format!("{} holds no steps of the log", span.extent.object))),
     }
 }

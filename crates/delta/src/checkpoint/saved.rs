@@ -50,8 +50,12 @@ impl SavedSpan {
 }
 
 impl Manifest {
-    pub fn tablet<'a>(&'a self, id: TabletId, store: &'a Store) -> SavedTablet<'a> {
-        SavedTablet { id, stored: &self.tablets[&id], store }
+    /// Fails if it has part of the tablet as steps of the log, which only a delta node can apply.
+    pub fn tablet<'a>(&'a self, id: TabletId, store: &'a Store) -> Result<SavedTablet<'a>> {
+        let stored = &self.tablets[&id];
+        let Some(log) = &stored.log else { return Ok(SavedTablet { id, stored, store }) };
+        let message = format!("the table was damaged when that snapshot was taken: {}", log.damage);
+        Err(Error::corrupt(message).with_hint("Once the object is back, silt.as_of can read the table there."))
     }
 
     pub fn spans(&self) -> impl Iterator<Item = SavedSpan> {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use silt_core::catalog::{Catalog, File, KeyIndex, Retired};
 use silt_core::error::SqlState;
-use silt_core::{Error, ErrorKind, Extent, Result, Schema};
+use silt_core::{Error, ErrorKind, Extent, ObjectName, Result, Schema};
 use silt_host::{ByteBudget, Host, Reservation, disk};
 use silt_part::index::{IndexReader, PageBudget, Source};
 use silt_store::Store;
@@ -68,6 +68,8 @@ struct IndexContext {
     stored: ByteBudget,
     /// The objects that the log no longer referred to when the last rebuild began.
     retired: Mutex<imbl::Vector<Retired>>,
+    /// Those that it has forgotten too, but that a saved log needs.
+    forgotten: Mutex<BTreeSet<ObjectName>>,
     /// Making an index again takes about the memory of a job, so one is made at a time.
     reindexing: Semaphore,
 }
@@ -146,6 +148,7 @@ impl Indexes {
             refusals: AtomicU64::new(0),
             stored: ByteBudget::default(),
             retired: Mutex::default(),
+            forgotten: Mutex::default(),
             reindexing: Semaphore::new(1),
         };
         Self {
@@ -171,6 +174,11 @@ impl Indexes {
     /// A rebuild is about to begin, and this is the log's latest catalog.
     pub fn note_retired(&self, latest: &Catalog) {
         self.shared.retired.lock().clone_from(&latest.retired);
+    }
+
+    /// A job has replaced this file, perhaps many checkpoints ago.
+    pub fn note_replaced(&self, file: &File) {
+        self.shared.forgotten.lock().insert(file.index.object.clone());
     }
 
     fn start(&self, index: &KeyIndex, origin: Option<(Arc<File>, Arc<Schema>)>) -> Arc<Download> {
@@ -379,8 +387,9 @@ impl LocalCopy {
 
     /// It fails with the `damage` if that cannot be done. An index that is still in use is not made again, so that its loss shows.
     async fn make_again(self: &Arc<Self>, damage: Error) -> Result<IndexReader, DownloadFailure> {
-        let IndexContext { host, store, retired, reindexing, received_bytes, .. } = &*self.shared;
-        let is_retired = retired.lock().iter().any(|retired| retired.object == self.index.object);
+        let IndexContext { host, store, retired, forgotten, reindexing, received_bytes, .. } = &*self.shared;
+        let is_retired = retired.lock().iter().any(|retired| retired.object == self.index.object)
+            || forgotten.lock().contains(&self.index.object);
         let Some((file, schema)) = self.origin.as_ref().filter(|_| is_retired) else {
             return Err(DownloadFailure::Object(damage));
         };

@@ -28,6 +28,7 @@ mod replay;
 mod replies;
 mod rest;
 mod restore;
+mod saved_steps;
 mod serve;
 mod spill;
 pub(crate) mod staged;
@@ -369,6 +370,12 @@ impl DeltaState {
     /// Without a tablet, the mailbox waits for its parent's split to bring one.
     pub fn new_mailbox(&self, entry: &catalog::Tablet, tablet: Option<DeltaTablet>, purpose: Purpose) -> Arc<Mailbox> {
         Mailbox::new(entry, tablet, purpose, self.dirty.clone(), self.resident_chunks.clone())
+    }
+
+    /// Waits for a tablet that is not served. The error is `Corrupt` only if the store lacks something that it needs.
+    async fn apply_through(&self, mailbox: &Arc<Mailbox>, at: Lsn) -> Result<()> {
+        self.workers.prioritize([mailbox].into_iter(), at);
+        mailbox.reach(at).await.map_err(|error| mailbox.damage_in_store().unwrap_or(error))
     }
 
     /// Waits until these tablets have applied `at`.

@@ -129,7 +129,7 @@ fn plan(
             let plan = |items| Planned { answer, stream_index, mailbox: mailbox.clone(), stream: *stream, items, busy };
             planned.extend(new.into_iter().map(plan));
         }
-        Ok(StoredTablet { header, spans: kept })
+        Ok(StoredTablet { header, spans: kept, log: None })
     }));
     planned.sort_by_key(|planned| planned.busy);
     (answers, planned.into())

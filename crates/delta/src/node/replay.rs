@@ -100,7 +100,7 @@ impl Replay {
         while self.next_swap(log).await?.is_some() {}
         let mut tablets = BTreeMap::new();
         for mailbox in self.wanted.into_values().flatten() {
-            tablets.insert(mailbox.id, reach(&self.node, &mailbox, self.end).await.map(|()| mailbox));
+            tablets.insert(mailbox.id, self.node.apply_through(&mailbox, self.end).await.map(|()| mailbox));
         }
         Ok(tablets)
     }
@@ -123,7 +123,7 @@ impl Replay {
         let mailboxes = Vec::from_iter(self.dispatcher.mailboxes.values().cloned());
         for mailbox in &mailboxes {
             // A failure is told to whoever reads the tablet.
-            reach(&self.node, mailbox, self.dispatcher.through).await.ok();
+            self.node.apply_through(mailbox, self.dispatcher.through).await.ok();
         }
         let horizon = self.dispatcher.catalog.horizon;
         let release = move |mailbox: Arc<Mailbox>| mailbox.change(|tablet| drop(tablet.release(horizon)));
@@ -134,7 +134,7 @@ impl Replay {
 impl ReplayedJob {
     /// As [`DeltaClient::job_input`](crate::DeltaClient::job_input).
     pub async fn input(&self) -> Result<JobInput> {
-        reach(&self.node, &self.mailbox, self.at).await?;
+        self.node.apply_through(&self.mailbox, self.at).await?;
         let (mailbox, job) = (self.mailbox.clone(), self.job.id);
         let read = move || {
             mailbox.read(|tablet| {
@@ -157,10 +157,4 @@ impl ReplayedJob {
         let fetch = move || mailbox.check_disk(mailbox.read(|tablet| tablet.fetch(at, &want))?.load());
         self.node.host.cores.foreground(fetch).await
     }
-}
-
-/// The error is `Corrupt` only if the store lacks something that the tablet needs.
-async fn reach(node: &DeltaState, mailbox: &Arc<Mailbox>, at: Lsn) -> Result<()> {
-    node.workers.prioritize([mailbox].into_iter(), at);
-    mailbox.reach(at).await.map_err(|error| mailbox.damage_in_store().unwrap_or(error))
 }

@@ -15,13 +15,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use silt_core::catalog::{self, Catalog, Checkpoint, File};
-use silt_core::{ErrorKind, Extent, PartId, Result, TabletId};
+use silt_core::{ErrorKind, Extent, Lsn, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
 use tokio::time::timeout;
 
 use super::bitmaps::BitmapDownload;
 use super::disk_room::IndexWaiter;
 use super::indexes::Download;
+use super::saved_steps::StepReplay;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::checkpoint::spans::PackSpan;
 use crate::checkpoint::{Manifest, StoredTablet, pack};
@@ -57,15 +58,80 @@ pub async fn restore(
     if matches!(purpose, Purpose::Following) {
         node.forget_lost_manifest();
     }
-    let held = state.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
+    let held = state.catalog.tablets.values().filter(|tablet| holds(tablet));
+    let held =
+        held.map(|entry| (entry, tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog")));
+    let (carried, whole): (Vec<_>, Vec<_>) = held.partition(|(_, stored)| stored.log.is_some());
+    let terms = RestoreTerms { purpose, needs_keys, checkpoint_lsn: checkpoint.lsn };
+    let mut rebuilt = restore_images(node, log, &state.catalog, state.lsn, whole, terms).await?;
+    for (entry, stored) in carried {
+        let mailbox = match restore_carried(node, log, &state.catalog, entry, stored, terms).await {
+            Ok(mailbox) => mailbox,
+            Err(error) => {
+                let failed = node.new_mailbox(entry, None, purpose);
+                failed.fail(error);
+                failed
+            }
+        };
+        rebuilt.insert(entry.id, mailbox);
+    }
+    Ok((Catalog::clone(&state.catalog), rebuilt))
+}
 
+#[derive(Clone, Copy)]
+struct RestoreTerms {
+    purpose: Purpose,
+    needs_keys: bool,
+    checkpoint_lsn: Lsn,
+}
+
+/// Restores a tablet as it was before it was damaged, and applies what the checkpoints since have saved of the log.
+async fn restore_carried(
+    node: &Arc<DeltaState>,
+    log: &impl LogFeed,
+    catalog: &Catalog,
+    entry: &catalog::Tablet,
+    mut stored: StoredTablet,
+    terms: RestoreTerms,
+) -> Result<Arc<Mailbox>> {
+    let saved = stored.log.take().expect("it is carried");
+    saved.files().filter(|it| !entry.files.contains_key(&it.id)).for_each(|it| node.indexes.note_replaced(it));
+    let (start, stream) = (&saved.start, saved.stream());
+    let (then, with_keys) = (start.catalog(catalog), RestoreTerms { needs_keys: true, ..terms });
+    let restored = restore_images(node, log, &then, start.lsn, vec![(&start.entry, stored)], with_keys).await?;
+    let mut replay = StepReplay::new(node, entry, restored.into_values().next().expect("it was asked for"), start.lsn);
+    replay.reach(start.lsn).await?;
+    let store = node.read_progress.counting(&node.store);
+    for span in saved.spans.clone() {
+        node.until_room(log, terms.purpose, terms.checkpoint_lsn).await?;
+        let bytes = read(node, || store.get_extent(&span.extent)).await?;
+        let size_bytes = bytes.len();
+        let mut steps = node.host.cores.foreground(move || pack::decode_steps(&bytes, stream, &span)).await?;
+        // A pin's manifest has the steps of the checkpoint after it.
+        steps.retain(|step| step.lsn <= terms.checkpoint_lsn);
+        replay.apply(steps, size_bytes).await?;
+    }
+    replay.finish(terms.checkpoint_lsn).await
+}
+
+/// Restores tablets from their headers and spans, which are of this catalog and LSN.
+async fn restore_images(
+    node: &Arc<DeltaState>,
+    log: &impl LogFeed,
+    catalog: &Catalog,
+    lsn: Lsn,
+    tablets: Vec<(&Arc<catalog::Tablet>, StoredTablet)>,
+    RestoreTerms { purpose, needs_keys, checkpoint_lsn }: RestoreTerms,
+) -> Result<BTreeMap<TabletId, Arc<Mailbox>>> {
+    let held = tablets.iter().map(|(entry, _)| *entry).collect_vec();
+    let mut tablets = BTreeMap::from_iter(tablets.into_iter().map(|(entry, stored)| (entry.id, stored)));
     let files = held.iter().flat_map(|tablet| tablet.files.values()).collect_vec();
     let of_files = held.iter().flat_map(|&tablet| tablet.files.values().map(move |file| (&**tablet, file)));
-    let downloads = of_files
-        .map(|(tablet, file)| (tablet, Ok(node.indexes.want_for(file, &state.catalog.tables[&tablet.table].schema))));
+    let downloads =
+        of_files.map(|(tablet, file)| (tablet, Ok(node.indexes.want_for(file, &catalog.tables[&tablet.table].schema))));
     let mut downloads = downloads.collect_vec();
     let mut published = published(node, &files).await?.into_iter();
-    until_downloaded(node, log, &mut downloads, |tablet| IndexWaiter::restoring(tablet, purpose, checkpoint.lsn)).await;
+    until_downloaded(node, log, &mut downloads, |tablet| IndexWaiter::restoring(tablet, purpose, checkpoint_lsn)).await;
     let mut opened = BTreeMap::new();
     let owners = held.iter().flat_map(|tablet| tablet.files.values().map(|_| &tablets[&tablet.id])).collect_vec();
     for ((file, (_, download)), stored) in files.iter().zip(downloads).zip(owners) {
@@ -79,13 +145,13 @@ pub async fn restore(
 
     let (mut rebuilt, mut mailboxes, mut wanted) = (BTreeMap::new(), Vec::new(), Vec::new());
     for entry in held {
-        let stored = tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog");
+        let stored = tablets.remove(&entry.id).expect("there is one for each");
         if let Some(error) = entry.files.keys().find_map(|id| opened[id].as_ref().err()) {
             rebuilt.entry(entry.id).or_insert(node.new_mailbox(entry, None, purpose)).fail(error.clone());
             continue;
         }
         let file = |id| opened.remove(&id).and_then(Result::ok).expect("every file was opened");
-        let mut tablet = DeltaTablet::restore(&state.catalog, state.lsn, entry, &stored.header, file);
+        let mut tablet = DeltaTablet::restore(catalog, lsn, entry, &stored.header, file);
         if !needs_keys {
             tablet.forget_keys();
         }
@@ -97,7 +163,7 @@ pub async fn restore(
     }
 
     // No stream depends on another, so they may come back in any order.
-    let until_room = || node.until_room(log, purpose, checkpoint.lsn);
+    let until_room = || node.until_room(log, purpose, checkpoint_lsn);
     let loads =
         batches(wanted, node.settings.pack_bytes).into_iter().map(|batch| load(node, batch, until_room)).collect_vec();
     stream::iter(loads).buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
@@ -113,7 +179,7 @@ pub async fn restore(
         })
     });
     try_join_all(finishing.collect_vec()).await?;
-    Ok((Catalog::clone(&state.catalog), rebuilt))
+    Ok(rebuilt)
 }
 
 /// Waits until each download has ended, or has been replaced by the reason why its tablet need not wait. Those let go of the room

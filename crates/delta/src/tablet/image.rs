@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{self, Catalog};
 use silt_core::{
-    ChunkId, Error, FileId, HashRange, JobId, KeyHash, Lsn, PartId, Position, Result, TabletId, UnixMillis,
+    ChunkId, Error, FileId, HashRange, JobId, KeyHash, Lsn, PartId, Position, Result, TableId, TabletId, UnixMillis,
 };
 use silt_part::Vector;
 use silt_part::index::IndexReader;
@@ -24,6 +24,7 @@ use super::key_map::RowPointer;
 use super::keys::{self, KeyList, Markers};
 use super::partition::Partition;
 use super::rewrite::JobStart;
+use super::steps::SavedStep;
 use super::tombstones::Tombstones;
 use crate::Marker;
 
@@ -34,6 +35,8 @@ pub enum Stream {
     Tombstones(PartId),
     Markers(TabletId),
     Died(JobId),
+    /// Only a saved log has it. Its spans are numbered by LSN.
+    Steps(TableId),
 }
 
 /// Some of a stream.
@@ -44,6 +47,7 @@ pub enum Items {
     Tombstones(Vec<Position>),
     Markers(Vec<Marker>),
     Died(Vec<Bytes>),
+    Steps(Vec<SavedStep>),
 }
 
 /// [`Items`], but for the work that needs no lock.
@@ -62,7 +66,7 @@ impl Excerpt {
 }
 
 /// The streams' lengths at the checkpoint LSN. With the streams and that LSN's catalog, this is the whole tablet.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ImageHeader {
     next_serial: u64,
     chunks: Vec<ChunkHeader>,
@@ -181,6 +185,7 @@ impl DeltaTablet {
                 .and_then(|died| keys::excerpt(died, 0, items))
                 .map(Items::Died)
                 .map(Excerpt::Ready),
+            Stream::Steps(_) => None,
         };
         excerpt.ok_or_else(|| Error::retry(format!("tablet {} no longer has {stream:?}", self.id)))
     }

@@ -28,6 +28,7 @@ mod partition;
 mod read;
 mod rewrite;
 mod spilling;
+pub mod steps;
 mod sweep;
 #[cfg(test)]
 mod tests;

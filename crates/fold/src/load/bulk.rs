@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use itertools::Itertools;
 use silt_core::catalog::{BulkLoad, Catalog, File, Load, MemberState, Table};
-use silt_core::{Error, FileId, HashRange, NodeName, Result, Schema};
+use silt_core::{Error, ErrorKind, FileId, HashRange, NodeName, Result, Schema};
 use silt_fence::{Confirmed, LoadFiles};
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot, open_load};
 
@@ -176,6 +176,10 @@ impl TableLoader {
         if failures > 0 && load.replicas.iter().all(|replicas| replicas.iter().any(is_ready)) {
             return Ok(());
         }
-        outcomes.into_iter().try_for_each(|outcome| outcome.map_err(Error::retry))
+        // A load that is run again writes new indexes, but a copy would share the same ones.
+        let is_final = load.copy.is_some() && failures + 1 >= self.settings.max_task_attempts;
+        let reported =
+            |error: Error| if is_final && error.kind == ErrorKind::Corrupt { error } else { Error::retry(error) };
+        outcomes.into_iter().try_for_each(|outcome| outcome.map_err(reported))
     }
 }

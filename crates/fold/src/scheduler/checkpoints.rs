@@ -12,9 +12,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
 use silt_core::catalog::{Catalog, Checkpoint, Tablet};
-use silt_core::{Error, ErrorKind, Lsn, Result, TableId};
+use silt_core::{Error, ErrorKind, Lsn, Result};
 use silt_delta::checkpoint::{CarriedTablets, Manifest, write_carrying, write_pin};
 use silt_fence::Confirmed;
 use silt_log::{HistoryCommand, Maintenance, Reports};
@@ -28,29 +27,25 @@ use crate::Context;
 
 /// Once the log has used this fraction of its budget, a checkpoint is taken at once.
 const URGENT_LOG_RATIO: f64 = 0.25;
-const TABLES_AT_ONCE: usize = 32;
+/// Saved logs may be this fraction of a delta node's smaller budget. A short row takes several times its size once it is applied.
+const SAVED_LOG_DIVISOR: u64 = 8;
 const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
 /// What the attempts since the last checkpoint have learned about the rows that only the log has.
 struct UnsavedRows {
     departed: DepartedSaver,
     lost: LostObjects,
-    has_met_damage: bool,
 }
 
 pub(super) async fn run(context: &Context, housekeeping: &Housekeeping, loads: &SeenLoads) {
     let (mut last_checkpoint, mut failures, mut timeouts) = (Instant::now(), 0, 0);
-    let afresh = |has_met_damage| UnsavedRows {
-        departed: DepartedSaver::default(),
-        lost: LostObjects::new(loads),
-        has_met_damage,
-    };
-    let mut unsaved = afresh(false);
+    let afresh = || UnsavedRows { departed: DepartedSaver::default(), lost: LostObjects::new(loads) };
+    let mut unsaved = afresh();
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
         match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts, &mut unsaved).await {
-            Ok(true) => (last_checkpoint, failures, timeouts, unsaved) = (started, 0, 0, afresh(false)),
+            Ok(true) => (last_checkpoint, failures, timeouts, unsaved) = (started, 0, 0, afresh()),
             Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
                 note_failure("checkpoint", &error);
@@ -67,12 +62,13 @@ async fn checkpoint_if_due(
     housekeeping: &Housekeeping,
     last_checkpoint: Instant,
     timeouts: &mut u32,
-    UnsavedRows { departed, lost, has_met_damage }: &mut UnsavedRows,
+    UnsavedRows { departed, lost }: &mut UnsavedRows,
 ) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.lsn < lsn);
-    let is_due = last_checkpoint.elapsed() >= settings.checkpoint_interval && lacks(reports.last_change);
+    let is_due = last_checkpoint.elapsed() >= settings.checkpoint_interval
+        && (lacks(reports.last_change) || !catalog.backlogged.is_empty());
     let is_pin_costly = reports.delta_pressure >= settings.pressure_ratio
         && catalog.oldest_unsaved_pin().is_some_and(|at| at <= catalog.horizon);
     let is_departed_costly = reports.delta_pressure >= settings.pressure_ratio
@@ -89,14 +85,7 @@ async fn checkpoint_if_due(
     let started = Instant::now();
     let checkpoint_lsn = housekeeping.propose(context, Maintenance::BeginCheckpoint).await?;
     let state = log.checkpoint_state(checkpoint_lsn).await?;
-    let mut carried = CarriedTablets::default();
-    if let Some(last) = &state.catalog.checkpoint
-        && std::mem::take(has_met_damage)
-    {
-        carried = CarriedTablets::read(store, &state.catalog, &log.untouched_tablets(last.lsn, checkpoint_lsn).await?)
-            .await?;
-    }
-    let write = write_carrying(delta, store, state.clone(), &carried);
+    let write = write_carrying(delta, store, log, state.clone());
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
     let allowed = escalating_timeout(allowed, *timeouts);
     let mut too_slow = |_| {
@@ -111,17 +100,13 @@ async fn checkpoint_if_due(
             return Ok(false);
         }
     };
-    let checkpoint = match written {
-        // Replicas that have restarted cannot get past the swap of a lost file.
-        Err(damage) if damage.kind == ErrorKind::Corrupt => {
-            *has_met_damage = true;
-            lost.unbuildable = unbuildable_tables(context).await?;
-            return Err(mend(context, &state.catalog, lost, damage).await);
-        }
-        written => written?,
-    };
+    let (checkpoint, carried) = written?;
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
-    match lost.verify_files(context, &state.catalog).await {
+    let verify = async {
+        lost.verify_carried(context, &state.catalog, &carried).await?;
+        lost.verify_files(context, &state.catalog).await
+    };
+    match verify.await {
         Err(damage) if damage.kind == ErrorKind::Corrupt => {
             return Err(mend(context, &state.catalog, lost, damage).await);
         }
@@ -156,11 +141,29 @@ async fn checkpoint_if_due(
             saved => last_saved = Some(saved?),
         }
     }
+    limit_saved_logs(context, housekeeping, &carried).await?;
     // A rebuild may have begun meanwhile, from the last checkpoint.
     wait_for_replicas(context, checkpoint_lsn).await?;
     housekeeping.note(fence.finish_checkpoint(checkpoint).await?);
     lost.loads.forget_closed_in(&state.catalog);
     Ok(true)
+}
+
+/// Closes the damaged tables to writes while their saved logs are large, since a delta node must be able to apply them with no fold.
+async fn limit_saved_logs(context: &Context, housekeeping: &Housekeeping, carried: &CarriedTablets) -> Result<()> {
+    let mut backlogged = BTreeSet::new();
+    if carried.log_bytes() > 0 {
+        let reports = context.log.reports().await?;
+        let deltas = reports.members.iter().filter_map(|report| report.delta.as_ref());
+        let budgets = deltas.map(|it| it.budget_bytes.min(it.unspillable_budget_bytes)).filter(|&bytes| bytes > 0);
+        if carried.log_bytes() > budgets.min().unwrap_or(0) / SAVED_LOG_DIVISOR {
+            backlogged = carried.ids();
+        }
+    }
+    if backlogged != *context.log.latest().catalog.backlogged {
+        housekeeping.propose(context, Maintenance::SetBacklogged(backlogged)).await?;
+    }
+    Ok(())
 }
 
 /// A checkpoint has failed with `error`, perhaps for lack of a new file. This has such files made again for the next attempt.
@@ -170,19 +173,6 @@ async fn mend(context: &Context, catalog: &Catalog, lost: &mut LostObjects, erro
         note_failure("checkpoint", &error);
     }
     error
-}
-
-async fn unbuildable_tables(context: &Context) -> Result<BTreeSet<TableId>> {
-    let snapshot = &context.log.snapshot().await?;
-    let looks = snapshot.catalog.tables.keys().map(|&table| {
-        let look = async move {
-            let described = context.delta.describe(&snapshot.catalog, table, snapshot.lsn, &[]).await;
-            described.is_err_and(|error| error.kind == ErrorKind::Corrupt).then_some(table)
-        };
-        look.boxed()
-    });
-    let found = stream::iter(Vec::from_iter(looks)).buffer_unordered(TABLES_AT_ONCE).collect::<Vec<_>>().await;
-    Ok(found.into_iter().flatten().collect())
 }
 
 /// Waits until every delta node that is worth waiting for has read the log up to the checkpoint LSN.

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeSet;
 
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::object::Publisher;
 use silt_core::{ErrorKind, Lsn, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
@@ -128,9 +128,15 @@ impl<'a> Collector<'a> {
     /// were retired after `needs_after` are spared.
     pub async fn collect_retired(&self, needs_after: Option<Lsn>) -> Result<Option<Lsn>> {
         let latest = self.context.log.latest();
-        let Some((garbage, through)) = garbage::retired(&latest.catalog, needs_after) else {
+        let Some((mut garbage, through)) = garbage::retired(&latest.catalog, needs_after) else {
             return Ok(None);
         };
+        // What is spared here becomes an orphan once its tablet is mended or dropped.
+        for checkpoint in Vec::from_iter(latest.catalog.checkpoints()) {
+            let manifest = self.read_manifest(&latest.catalog, checkpoint).await?;
+            let needed = BTreeSet::from_iter(manifest.files_to_replay().flat_map(|file| file.objects()));
+            garbage.retain(|name| !needed.contains(name));
+        }
         self.delete(garbage, &latest, "retired").await?;
         Ok(Some(through))
     }
@@ -158,22 +164,23 @@ impl<'a> Collector<'a> {
         }
         let mut needed = BTreeSet::new();
         for checkpoint in Vec::from_iter(snapshot.catalog.checkpoints()) {
-            let manifest = Manifest::read(&self.context.store, checkpoint).await;
-            let is_lost = manifest.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt);
-            if is_lost
-                && snapshot.catalog.checkpoint.as_ref() == Some(checkpoint)
-                && snapshot.catalog.open_checkpoint.is_none()
-            {
-                // Only the replicas have the delta now, and an idle cluster would take no other checkpoint.
-                self.context.log.propose(Maintenance::BeginCheckpoint).await?;
-            }
-            needed.extend(manifest?.objects());
+            needed.extend(self.read_manifest(&snapshot.catalog, checkpoint).await?.objects());
             needed.insert(checkpoint.manifest.clone());
         }
         let orphans = garbage::orphans(suspects.iter().cloned().collect(), &snapshot.catalog, snapshot.lsn, &needed);
         self.delete(orphans.clone(), &snapshot, "orphan").await?;
         needed.extend(suspects.difference(&orphans.into_iter().collect()).cloned());
         Ok(Some(needed))
+    }
+
+    async fn read_manifest(&self, catalog: &Catalog, checkpoint: &Checkpoint) -> Result<Manifest> {
+        let manifest = Manifest::read(&self.context.store, checkpoint).await;
+        let is_lost = manifest.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt);
+        if is_lost && catalog.checkpoint.as_ref() == Some(checkpoint) && catalog.open_checkpoint.is_none() {
+            // Only the replicas have the delta now, and an idle cluster would take no other checkpoint.
+            self.context.log.propose(Maintenance::BeginCheckpoint).await?;
+        }
+        manifest
     }
 
     /// The catalog at `judged_at` has made these garbage, unless its history keeps them. They may not be so to a copy of the log, until

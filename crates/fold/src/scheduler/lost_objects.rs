@@ -10,7 +10,7 @@ use itertools::Itertools;
 use silt_core::catalog::{Catalog, File, MemberState, Role, Tablet};
 use silt_core::object::Publisher;
 use silt_core::{Error, ErrorKind, Lsn, ObjectName, Result, TableId};
-use silt_delta::checkpoint::Manifest;
+use silt_delta::checkpoint::{CarriedTablets, Manifest};
 use tokio::time::sleep;
 
 use super::loads::SeenLoads;
@@ -40,6 +40,23 @@ impl LostObjects {
         let new = self.new_objects(context, catalog, &tablets).await?;
         let damaged = self.damaged_among(context, &tablets, &new).await?;
         damaged.first().map_or(Ok(()), |name| Err(Error::corrupt(keeps_the_log(name))))
+    }
+
+    /// Fails as corrupt if the store has lost a new file that a carried tablet needs. A job may have replaced it, but only the log can
+    /// make it again.
+    pub async fn verify_carried(
+        &mut self,
+        context: &Context,
+        catalog: &Catalog,
+        carried: &CarriedTablets,
+    ) -> Result<()> {
+        let last_lsn = catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |last| last.lsn);
+        let files: Vec<_>;
+        (self.unbuildable, files) = carried.files_after(last_lsn).unzip();
+        let expected = soundness::of_files(files);
+        let mut lost = missing(&context.store, expected.keys().cloned().collect()).await?;
+        lost.extend(self.damaged(context, expected).await?);
+        lost.first().map_or(Ok(()), |name| Err(Error::corrupt(keeps_the_log(name))))
     }
 
     pub async fn verify_packs(&mut self, context: &Context, manifest: &Manifest) -> Result<()> {

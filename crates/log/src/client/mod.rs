@@ -28,14 +28,13 @@ mod stager;
 mod table_locks;
 mod watch;
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
-use silt_core::{Error, Lsn, NodeName, Result, TabletId};
+use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::Host;
 use silt_host::stall::waiting_for;
 use tokio::sync::{mpsc, oneshot};
@@ -56,9 +55,7 @@ use self::mirrors::HeldMirrors;
 pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
-use crate::messages::{
-    GetCatalog, GetCheckpointState, GetOffsets, GetReports, GetSources, GetUntouchedTablets, IsResend, SnapshotPurpose,
-};
+use crate::messages::{GetCatalog, GetCheckpointState, GetOffsets, GetReports, GetSources, IsResend, SnapshotPurpose};
 use crate::{
     Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, RenewLease, Report, Reports, Snapshot,
     SourcePosition, VacuumTable,
@@ -221,11 +218,6 @@ impl LogClient {
     /// The catalog at any LSN from the last finished checkpoint on.
     pub async fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
         self.link().ask(&GetCatalog(at)).await
-    }
-
-    /// The tablets whose state on a delta node no entry between these two LSNs can have changed. Both are as for [`Self::catalog_at`].
-    pub async fn untouched_tablets(&self, after: Lsn, through: Lsn) -> Result<BTreeSet<TabletId>> {
-        self.link().ask(&GetUntouchedTablets { after, through }).await
     }
 
     /// Once it returns, the member is in the catalog as reported.

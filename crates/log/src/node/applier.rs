@@ -4,7 +4,7 @@
 //! snapshot, or is sent it, decides every later entry again. So it can serve the feed from exactly the point at which
 //! the checkpoint in the object store ends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -15,10 +15,10 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipO
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, Edit};
+use silt_core::catalog::Catalog;
 use silt_core::envelope::Format;
 use silt_core::error::SqlState;
-use silt_core::{Error, Lsn, NodeName, Result, TabletId};
+use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::{Host, watch};
 use silt_store::Store;
 
@@ -183,23 +183,6 @@ impl Applied {
             .edits_between(checkpoint_lsn, at)
             .for_each(|(lsn, edit)| Arc::make_mut(&mut catalog).apply(lsn, edit));
         Ok(catalog)
-    }
-
-    /// Even a job that was aborted has sealed a chunk.
-    pub fn untouched_tablets(&self, after: Lsn, through: Lsn) -> Result<BTreeSet<TabletId>> {
-        let (first, last) = (self.catalog_at(after)?, self.catalog_at(through)?);
-        let mut tables = BTreeSet::from_iter(self.state().written_since(after).into_iter().map(|(table, _)| table));
-        let mut tablets = BTreeSet::from_iter(first.jobs.values().map(|job| job.tablet));
-        for (_, edit) in self.history.edits_between(after, through) {
-            match edit {
-                Edit::AlterTable { table, .. } => drop(tables.insert(*table)),
-                Edit::BeginJob(job) => drop(tablets.insert(job.tablet)),
-                Edit::BeginSplit { tablet, .. } => drop(tablets.insert(*tablet)),
-                _ => {}
-            }
-        }
-        let survivors = first.tablets.values().filter(|it| last.tablets.contains_key(&it.id));
-        Ok(survivors.filter(|it| !tables.contains(&it.table) && !tablets.contains(&it.id)).map(|it| it.id).collect())
     }
 
     pub fn update(&self, known: Option<Lsn>) -> SnapshotUpdate {

@@ -60,6 +60,20 @@ fn schema_changed(table: TableId) -> Refusal {
     Refusal::Outcome(Outcome::SchemaChanged(table))
 }
 
+fn check_not_backlogged(catalog: &Catalog, table: TableId) -> Result<()> {
+    if !catalog.backlogged.is_empty()
+        && let Some(table) = catalog.tables.get(&table)
+        && table.tablets.values().any(|tablet| catalog.backlogged.contains(tablet))
+    {
+        return Err(Error::over_budget(format!(
+            "table {} needs a damaged object, and has all the writes that can wait for it; nothing was written. A query of the \
+             table names the object",
+            table.name
+        )));
+    }
+    Ok(())
+}
+
 impl StateMachine {
     pub(super) fn decide_commits(&mut self, commits: &[Commit], decisions: &mut Vec<Decision>) -> Vec<Result<Outcome>> {
         self.count_sources();
@@ -186,6 +200,7 @@ impl StateMachine {
                 let id = id_of(named);
                 let current = plan.catalog.tables.get(&id).is_some_and(|table| table.schema.version == schema);
                 plan.catalog.check_not_fed(id, task)?;
+                check_not_backlogged(&plan.catalog, id)?;
                 if current { Ok(id) } else { Err(schema_changed(named)) }
             };
             match op {

@@ -170,6 +170,7 @@ impl StateMachine {
                 let count = catalog.line.number.saturating_sub(number).saturating_sub(1);
                 (count < catalog.unwitnessed_marks).then_some(Edit::SetUnwitnessedMarks(count))
             }
+            Maintenance::SetBacklogged(tablets) => Some(Edit::SetBacklogged(tablets.into())),
             Maintenance::SetObjectors(names) => (names != catalog.objectors).then_some(Edit::SetObjectors(names)),
             Maintenance::RaiseHorizon { to } => {
                 let in_use = catalog.jobs.values().map(|job| job.begun).chain(catalog.oldest_unsaved_pin());

@@ -176,7 +176,7 @@ impl Loader {
             let snapshot = self.reader.snapshot().await?;
             let taken = Instant::now();
             while let Some(table) = tables.next_if(|_| taken.elapsed() < SNAPSHOT_REUSE) {
-                self.load_changes_of(table, &snapshot, holders).await?;
+                unless_corrupt(self.load_changes_of(table, &snapshot, holders).await)?;
             }
         }
         Ok(())

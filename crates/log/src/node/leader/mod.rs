@@ -42,8 +42,8 @@ use super::raft::{Append, Stamped};
 use super::{LogNodeState, Voting};
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{
-    GetCatalog, GetCheckpointState, GetOffsets, GetReports, GetSnapshot, GetSources, GetUntouchedTablets, IsResend,
-    LockTables, Propose, ReleaseLock, RenewLock, RenewStagings, SnapshotPurpose, Witnessed,
+    GetCatalog, GetCheckpointState, GetOffsets, GetReports, GetSnapshot, GetSources, IsResend, LockTables, Propose,
+    ReleaseLock, RenewLock, RenewStagings, SnapshotPurpose, Witnessed,
 };
 use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::STAGING_IDLE_TIMEOUT;
@@ -138,9 +138,6 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
         voting.read(leadership.term, &leadership.reads, |applied| applied.state().is_resend(&source)).await
     });
     routes.on(node, |node, GetCatalog(at)| async move { node.voting()?.lead()?.node.applier.applied().catalog_at(at) });
-    routes.on(node, |node, GetUntouchedTablets { after, through }| async move {
-        node.voting()?.lead()?.node.applier.applied().untouched_tablets(after, through)
-    });
     routes.on(node, |node, GetCheckpointState(lsn)| async move {
         let state = node.voting()?.lead()?.node.applier.applied().at_checkpoint.state.clone();
         match state.lsn().cmp(&lsn) {
