@@ -551,6 +551,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-430: A copy of the store that has half of a file is taken for whole](bugs/a-430-half-a-file.md)
 - [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)
 - [A-432: A `REVOKE` does not hold in the past of a view that reads `information_schema`](bugs/a-432-rights-in-information-schema.md)
+- [A-561: `current_role` gives a renamed reader another role's past rows](bugs/a-561-other-spellings-of-the-reader.md)
+- [A-562: A `REVOKE` stops holding in a view's past once its table is renamed](bugs/a-562-a-revoke-before-a-rename.md)
+- [A-563: A new role reads the past rows of a dropped role of its name](bugs/a-563-a-dropped-roles-namesake.md)
 - [A-433: A copy that lacks `restores/` becomes the store](bugs/a-433-a-copy-without-restores.md)
 - [A-434: A literal before `BETWEEN` has one type for both ends](bugs/a-434-a-literal-before-between.md)
 - [A-435: A parameter in a row before `BETWEEN` is compared as text](bugs/a-435-a-parameter-in-a-row.md)

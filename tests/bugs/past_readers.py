@@ -85,3 +85,39 @@ def a_revoke_holds_in_the_past_of_a_view_that_lists_its_readers_tables():
 @case
 def a_revoke_holds_in_the_past_of_a_view_that_reads_table_privileges_control():
     read_after("has_table_privilege(team, 'SELECT')", *GRANTED_AND_REVOKED)
+
+
+@case
+def every_spelling_of_the_reader_is_the_name_of_the_snapshots_time():
+    """A-561"""
+    login = "'session_authorization'"
+    for reader in "current_role", f"current_setting({login})", f"current_setting({login}, true)", f"current_setting({login} || left(name, 0))":
+        read_own_rows(f"name = {reader}", rename("ann", "anna"), rename("bob", "ann"))
+
+
+@case
+def a_revoke_holds_in_the_past_of_a_view_after_a_rename_or_a_drop():
+    """A-562"""
+    may_read = "EXISTS (SELECT FROM information_schema.table_privileges WHERE table_name LIKE 'team%' AND grantee = current_user)"
+    grant, revoke = GRANTED_AND_REVOKED
+    for departure in "ALTER TABLE team RENAME TO team_a", "DROP TABLE team":
+        read_after(may_read, grant, [*revoke, departure])
+
+
+def read_as_a_newcomer(departure):
+    with Cluster(*SMALL) as cluster:
+        admin = cluster.connect()
+        run(admin, "CREATE USER ann", "CREATE TABLE t (secret TEXT PRIMARY KEY, name TEXT)", "INSERT INTO t VALUES ('of the first', 'ann')")
+        run(admin, "CREATE VIEW v WITH (security_barrier) AS SELECT secret FROM t WHERE name = current_user", "GRANT SELECT ON v TO PUBLIC")
+        run(admin, "CREATE SNAPSHOT s", "DELETE FROM t", departure, "CREATE USER ann")
+        newcomer = cluster.connect(user="ann")
+        assert outcome(newcomer, "TABLE v") == []
+        newcomer.execute(PAST)
+        assert (got := outcome(newcomer, "TABLE v")) in ([], "42501"), f"a role that did not exist then reads {got}"
+
+
+@case
+def a_new_role_gets_no_past_rows_of_a_dropped_namesake():
+    """A-563"""
+    read_as_a_newcomer("DROP ROLE ann")
+    read_as_a_newcomer("ALTER ROLE ann RENAME TO gone")

@@ -40,7 +40,7 @@ pub(crate) use self::functions::{function, looks_up_names};
 use self::names::{ListedRelation, NameContext};
 pub use self::regclass::visit_regclass_names;
 pub(crate) use self::regclass::{relation_argument, relation_operand};
-pub(crate) use self::roles::{check_rights_shown, former_role_name};
+pub(crate) use self::roles::{changed_since, check_rights_shown, former_role_name};
 pub use self::source::{Cell, RowSource, SuppliedTable, SystemRow};
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
 pub(crate) use self::view_columns::ViewColumns;

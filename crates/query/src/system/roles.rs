@@ -64,21 +64,17 @@ impl Asked {
 }
 
 /// A view may hide rows from those who have a right as well as from those who lack it, so neither answer is safe.
-fn changed_since() -> Error {
+pub(crate) fn changed_since() -> Error {
     denied("permission denied: a view asks about a role or a right that has changed since the snapshot")
 }
 
 /// What the role that has this name now was called in an older snapshot, whose rows and catalogs know it only so.
 pub(crate) fn former_role_name(name: &str, then: &Access, now: &Access) -> Result<String> {
-    match now.find(name).and_then(|(role, _)| then.roles.get(&role)) {
-        Some(role) => Ok(role.name.to_string()),
-        None if then.find(name).is_some_and(|(other, _)| now.roles.contains_key(&other))
-            && now.find(name).is_some() =>
-        {
-            Err(changed_since())
-        }
-        None => Ok(name.to_owned()),
-    }
+    let Some((role, _)) = now.find(name) else { return Ok(name.to_owned()) };
+    let former = then.name_of(role).unwrap_or(name);
+    // The past lists a later reader too, under the name that it has today.
+    let was_anothers = then.roles.iter().any(|(other, it)| *other != role && it.name == former);
+    if was_anothers { Err(changed_since()) } else { Ok(former.to_owned()) }
 }
 
 /// Refuses a user's view the table `silt.<table>` of an older snapshot, if that would now say something else of the reader's rights.
@@ -92,7 +88,8 @@ pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, set
     let both = [&then.access, &now.access];
     let [old, new] = both.map(|it| it.objects().filter(|it| shows_schemas && !matches!(it, Object::Relation(_))));
     let lasting = Vec::from_iter(new);
-    let schemas = Vec::from_iter(old.filter(|schema| lasting.contains(schema)));
+    let schemas = Vec::from_iter(old);
+    let has_revocations = then.access.last_revocation != now.access.last_revocation;
     let login = settings.login.map(|it| it.role).filter(|&it| !now.access.is_superuser(it));
     let is_held = |role: &RoleId| login.iter().chain([&settings.role]).any(|&it| then.access.may_become(it, *role));
     for role in then.access.roles.keys().copied().filter(is_held).chain([settings.role, RoleId::PUBLIC]) {
@@ -102,12 +99,14 @@ pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, set
                 .get(&role)
                 .map(|it| (&it.name, it.is_superuser, it.can_create_roles, it.inherits, &it.member_of))
         });
-        let differ = |acls: [&Acl; 2]| {
+        // Any revocation may have been on an object that has since been dropped or renamed.
+        let differ = |acls: [&Acl; 2], has_its_name: bool| {
             let [old, new] = acls.map(|acl| (acl.owner == role, acl.grants.get(&role)));
-            old != new
+            if has_its_name { old != new } else { has_revocations && old != (false, None) }
         };
-        let is_regranted = |name| differ(both.map(|access| access.relation(name))) && now.names.contains_key(name);
-        let is_schema_regranted = schemas.iter().any(|schema| differ(both.map(|access| access.acl(schema))));
+        let is_regranted = |name| differ(both.map(|access| access.relation(name)), now.names.contains_key(name));
+        let is_schema_regranted =
+            schemas.iter().any(|it| differ(both.map(|access| access.acl(it)), lasting.contains(it)));
         if old != new || is_schema_regranted || (shows_relations && then.names.keys().any(is_regranted)) {
             return Err(changed_since());
         }

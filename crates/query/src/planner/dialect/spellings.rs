@@ -72,6 +72,19 @@ impl SessionInputs {
         name.map(in_its_time).transpose()
     }
 
+    /// What a setting was in its snapshot's time, if it names a role that has been renamed since. A computed name may be any.
+    fn renamed_role_setting(&self, asked: Option<&str>) -> Result<Option<String>> {
+        let may_be_asked = |setting: &&str| asked.is_none_or(|asked| asked.eq_ignore_ascii_case(setting));
+        for setting in ["role", "session_authorization"].into_iter().filter(may_be_asked) {
+            let name = self.settings().variable(setting);
+            let former = self.role_name(name)?;
+            if former.as_deref() != name {
+                return asked.map(|_| former).ok_or_else(crate::system::changed_since);
+            }
+        }
+        Ok(None)
+    }
+
     /// The time that a function of this name gives.
     fn now(&self, function: &str) -> String {
         self.was_asked.set(true);
@@ -178,7 +191,7 @@ impl Dialect<'_> {
             }
             // The parser takes this keyword for a column.
             Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_role" => {
-                self.session.current_user().map(string)
+                self.session.role_name(self.session.current_user())?.map(string)
             }
             Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_schema" => {
                 Some(call("current_schema", []))
@@ -289,6 +302,12 @@ impl Dialect<'_> {
         let name = last_name(&function.name);
         if let Some(time) = times::respell_call(&name, function, || string(self.session.now(&name)))? {
             return Ok(Some(time));
+        }
+        if name == "current_setting"
+            && let Some(former) =
+                self.session.renamed_role_setting(arguments(function).next().and_then(|it| string_in(it)))?
+        {
+            return Ok(Some(string(former)));
         }
         let variable = |name: &str| self.session.settings().variable(&name.to_lowercase()).map(string);
         Ok(match &*last_name(&function.name) {
