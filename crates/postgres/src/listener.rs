@@ -1,6 +1,8 @@
 //! Accepting connections, and draining them.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,24 +23,45 @@ use crate::wire::{NewConnection, RelayedClient, SessionBudgets};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// The connections that have not logged in yet, oldest first. They give way to newer ones, or anyone could keep all clients out.
+/// The connections from each address that have not logged in yet, oldest first. They give way to newer ones, or anyone could keep
+/// all clients out. The address that has the most gives way, so a flood from elsewhere does not cut a slow login short.
 #[derive(Default)]
-struct Strangers(VecDeque<oneshot::Sender<()>>);
+struct Strangers {
+    by_address: BTreeMap<IpAddr, VecDeque<Stranger>>,
+    added: u64,
+    /// Those that have logged in or gone are swept out when this many have been added.
+    sweep_at: u64,
+}
+
+struct Stranger {
+    number: u64,
+    close: oneshot::Sender<()>,
+}
 
 impl Strangers {
     /// The connection must close when it hears from this, and drops it once it has logged in.
-    fn add(&mut self) -> oneshot::Receiver<()> {
-        if self.0.len() == self.0.capacity() {
-            self.0.retain(|stranger| !stranger.is_closed());
+    fn add(&mut self, address: IpAddr) -> oneshot::Receiver<()> {
+        self.added += 1;
+        if self.added >= self.sweep_at {
+            self.sweep();
         }
         let (close, closed) = oneshot::channel();
-        self.0.push_back(close);
+        self.by_address.entry(address).or_default().push_back(Stranger { number: self.added, close });
         closed
     }
 
+    fn sweep(&mut self) {
+        self.by_address.values_mut().for_each(|queue| queue.retain(|stranger| !stranger.close.is_closed()));
+        self.by_address.retain(|_, queue| !queue.is_empty());
+        self.sweep_at = self.added + self.by_address.values().map(VecDeque::len).sum::<usize>() as u64;
+    }
+
     /// Says whether there was one.
-    fn close_oldest(&mut self) -> bool {
-        std::iter::from_fn(|| self.0.pop_front()).any(|stranger| stranger.send(()).is_ok())
+    fn close_one(&mut self) -> bool {
+        self.sweep();
+        let longest = self.by_address.values_mut().max_by_key(|queue| (queue.len(), Reverse(queue[0].number)));
+        let Some(oldest) = longest.and_then(VecDeque::pop_front) else { return false };
+        oldest.close.send(()).is_ok() || self.close_one()
     }
 }
 
@@ -83,31 +106,32 @@ pub fn serve(
             // Past the limit, newcomers are told so. Far past it, they wait in the kernel's queue for a stranger to go.
             let has_room = sessions.len() < 2 * server.settings.max_connections;
             tokio::select! {
-                biased;
-                () = server.drain.cancelled() => break,
-                never = &mut sweeping => never,
-                Some(_) = sessions.join_next() => {}
-                Some(client) = relayed.recv() => {
-                    sessions.spawn(session::run(NewConnection::Relayed(client), Arc::clone(&server), strangers.add()));
-                }
-                accepted = listener.accept(), if has_room => match accepted {
-                    Ok((socket, _)) => {
-                        if sessions.len() + 1 >= 2 * server.settings.max_connections {
-                            strangers.close_oldest();
+                            biased;
+                            () = server.drain.cancelled() => break,
+                            never = &mut sweeping => never,
+                            Some(_) = sessions.join_next() => {}
+                            Some(client) = relayed.recv() => {
+                                let closed = strangers.add(client.address.ip());
+            sessions.spawn(session::run(NewConnection::Relayed(client), Arc::clone(&server), closed));
+                            }
+                            accepted = listener.accept(), if has_room => match accepted {
+                                Ok((socket, address)) => {
+                                    if sessions.len() + 1 >= 2 * server.settings.max_connections {
+                                        strangers.close_one();
+                                    }
+                                    sessions.spawn(session::run(NewConnection::Direct(socket), Arc::clone(&server), strangers.add(address.ip())));
+                                }
+                                Err(error) => {
+                                    // Usually the process is out of file descriptors, which trying again at once will not cure.
+                                    tracing::warn!(%error, "could not accept a connection");
+                                    if strangers.close_one() {
+                                        tokio::time::timeout(ACCEPT_PAUSE, sessions.join_next()).await.ok();
+                                    } else {
+                                        tokio::time::sleep(ACCEPT_PAUSE).await;
+                                    }
+                                }
+                            },
                         }
-                        sessions.spawn(session::run(NewConnection::Direct(socket), Arc::clone(&server), strangers.add()));
-                    }
-                    Err(error) => {
-                        // Usually the process is out of file descriptors, which trying again at once will not cure.
-                        tracing::warn!(%error, "could not accept a connection");
-                        if strangers.close_oldest() {
-                            tokio::time::timeout(ACCEPT_PAUSE, sessions.join_next()).await.ok();
-                        } else {
-                            tokio::time::sleep(ACCEPT_PAUSE).await;
-                        }
-                    }
-                },
-            }
             metrics::gauge!("silt_connections").set(sessions.len() as f64);
         }
         drop((listener, relayed));
