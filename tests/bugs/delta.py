@@ -106,7 +106,7 @@ def files_with_the_bounds_of_many_texts_fold_within_the_memory():
 
 @case
 def many_files_keep_every_node_within_its_memory():
-    """F-37. Each row gets a file of its own, whose bounds are just within their budget. The log's leader is the first to pass 1 GiB."""
+    """F-37. Each row gets a file of its own, whose bounds are just within their budget. Rows are refused before a node passes 1 GiB."""
     with network.Cluster(queries=1, settings=["fold.max_block_bytes=1", "fold.checkpoint_interval=2s"]) as cluster:
         connection = psycopg.connect(f"postgresql://silt@{cluster.of('query')[0].ip}/silt", autocommit=True)
         columns = ", ".join(f"c{number} TEXT DEFAULT '{'x' * 64}'" for number in range(29))
@@ -123,6 +123,10 @@ def many_files_keep_every_node_within_its_memory():
                 for statement in f"INSERT INTO t{table} (k) SELECT generate_series(1, 2500)", "CHECKPOINT":
                     if (got := patiently(connection, statement)) in RETRYABLE:
                         raise TooSlow(f"{statement} kept getting {got}")
+                    if got == "54000" and statement != "CHECKPOINT":
+                        assert table >= 6, f"only {2500 * table} files were allowed"
+                        assert patiently(connection, "SELECT count(*) FROM t0") == [(2500,)], "a table is unreadable"
+                        return
                     assert got in ("INSERT 0 2500", "CHECKPOINT")
                 print(2500 * (table + 1), "files:", peaks())
 
@@ -131,6 +135,24 @@ def many_files_keep_every_node_within_its_memory():
             raise TooSlow("the files were not written in time")
         assert not is_over(), f"nodes of 1 GiB had these MiB: {peaks()}"
         writing.result()
+
+
+@case
+def rows_are_refused_while_the_list_of_files_is_full():
+    """F-37. Each row gets a file of its own."""
+    with Cluster("--query-nodes", 1, "--set", "fold.max_block_bytes=1,log.file_list_bytes=100kB") as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE many (k INT PRIMARY KEY); CREATE TABLE other (k INT PRIMARY KEY)")
+        connection.execute("INSERT INTO many SELECT generate_series(1, 500)")
+        assert patiently(connection, "CHECKPOINT") == "CHECKPOINT"
+        insert = lambda rows: outcome(
+            connection, f"INSERT INTO other SELECT generate_series(1, {rows}) ON CONFLICT (k) DO UPDATE SET k = excluded.k"
+        )
+        assert happens(lambda: insert(1) == "54000", 20), "a row is still accepted"
+        assert insert(400_000) == "54000", "a large write is still accepted"
+        assert patiently(connection, "SELECT count(*) FROM many") == [(500,)], "the table is unreadable"
+        assert patiently(connection, "TRUNCATE many") == "TRUNCATE TABLE", "the remedy is refused"
+        assert happens(lambda: insert(2) == "INSERT 0 2", 20), "rows are still refused"
 
 
 @case
@@ -164,7 +186,10 @@ def files_with_a_few_huge_arrays_among_nulls_are_rewritten_within_the_memory():
                 connection.execute(f"INSERT INTO {table} (k) VALUES ({key})")
             assert patiently(connection, "CHECKPOINT") == "CHECKPOINT"
         assert_within_memory(cluster, "after the rewrite")
-        found = outcome(connection, "SELECT count(*), count(items) FROM a"), outcome(connection, "SELECT cardinality(items) FROM a WHERE k = 7")
+        found = (
+            outcome(connection, "SELECT count(*), count(items) FROM a"),
+            outcome(connection, "SELECT cardinality(items) FROM a WHERE k = 7"),
+        )
         assert found == ([(60_024, 22)], [(1_000_000,)]), f"the table has {found}"
 
 

@@ -33,6 +33,13 @@ impl File {
         self.footer.as_ref().map_or(0, |footer| footer.bytes.end)
     }
 
+    /// About the size of this entry when it is encoded.
+    pub fn entry_bytes(&self) -> u64 {
+        const NAMES_AND_NUMBERS_BYTES: usize = 256;
+        let keys_bytes = self.index.first_key.len() + self.index.last_key.len();
+        (NAMES_AND_NUMBERS_BYTES + keys_bytes + self.columns.encoded_bytes()) as u64
+    }
+
     /// How many of its tombstones are in the store.
     pub fn published_dead(&self) -> u32 {
         self.bitmap.as_ref().map_or(0, |bitmap| bitmap.dead)

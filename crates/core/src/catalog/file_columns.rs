@@ -76,6 +76,10 @@ impl FileColumns {
         groups.flat_map(|group| group.decoded.get_or_init(|| group.decode())).find(|stats| stats.id == id)
     }
 
+    pub(super) fn encoded_bytes(&self) -> usize {
+        self.0.iter().map(|group| group.encoded.len()).sum()
+    }
+
     /// An equal list that is in memory already, or else this one.
     fn shared(self) -> Self {
         static LISTS: Mutex<SharedLists> = Mutex::new(SharedLists { by_hash: BTreeMap::new(), sweep_at: 0 });

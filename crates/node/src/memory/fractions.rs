@@ -88,6 +88,7 @@ impl MemoryLimit {
         // A proposal is in memory several times over while it is received, written and replicated.
         log.intake_bytes = log.intake_bytes.min(usable_bytes / 8);
         log.key_history_bytes = log.key_history_bytes.min(usable_bytes / 4);
+        log.file_list_bytes = log.file_list_bytes.min(usable_bytes / 12);
         log.budget_entries = log.budget_entries.min(usable_bytes / KIB);
     }
 }

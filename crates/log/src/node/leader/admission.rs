@@ -54,6 +54,7 @@ pub(super) struct Pressure {
     pub unspillable: Vec<BudgetUse>,
     pub log_bytes: BudgetUse,
     pub log_entries: BudgetUse,
+    pub file_list: BudgetUse,
     pub heavy_tables: Vec<TableId>,
     /// Whether a heavy table has folds that are about to make room.
     pub is_folding: bool,
@@ -131,7 +132,23 @@ impl Pressure {
         [self.log_bytes, self.log_entries].iter().all(|budget| budget.fraction_with(0) <= refuse)
     }
 
+    /// Rows that are in the log must be folded whatever that adds to the list of files, so it is new rows that are refused.
+    pub fn check_file_list(&self) -> Result<(), Error> {
+        let BudgetUse { used, limit } = self.file_list;
+        if used <= limit {
+            return Ok(());
+        }
+        let why = format!(
+            "the cluster has too many files: their list takes {used} bytes, and log.file_list_bytes is {limit}; \
+             drop or truncate tables, or give the log nodes more --memory"
+        );
+        Err(Error::invalid(SqlState::LIMIT_EXCEEDED, why))
+    }
+
     pub fn admit(&self, tables: &[TableId], write: WriteCost) -> Admission {
+        if let Err(error) = self.check_file_list() {
+            return Admission::Refuse(error);
+        }
         let WriteCost { size_bytes, delta_bytes, unspillable_bytes } = write;
         let for_deltas = if self.is_folding { REFUSE_HEAVY_WHILE_FOLDING_FROM } else { REFUSE_HEAVY_FROM };
         let deltas = self.deltas.iter().map(|&budget| ("delta", budget, size_bytes, delta_bytes, for_deltas));
@@ -213,6 +230,7 @@ mod tests {
             unspillable: vec![roomy],
             log_bytes: roomy,
             log_entries: roomy,
+            file_list: roomy,
             heavy_tables: vec![RUNAWAY],
             is_folding: false,
         }

@@ -24,13 +24,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::LeaderContext;
 use super::admission::{Admission, BudgetUse, HEAVY_TABLE_FRACTION, Pressure, SLOW_HEAVY_FROM, WriteCost, WriteQueue};
+use super::file_list::FileListSize;
 use super::flow_control::WriteWeight;
 use super::lock_queue::{LockQueue, LockTicket, TableKeys};
 use super::pacing::PacedBatch;
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{Command, Commit, Proposal, Reply, StagingPiece};
 use crate::state_machine::Tenure;
-use crate::{Ddl, LockId, LockScope, Maintenance, NamingDdl, Op, Outcome};
+use crate::{Ddl, LoadCommand, LockId, LockScope, Maintenance, NamingDdl, Op, Outcome};
 
 const RECHECK: Duration = Duration::from_millis(10);
 /// How long the leader remembers that a checkpoint or a write was waiting. It is long enough for the sender to try
@@ -52,6 +53,7 @@ pub(super) struct Intake {
     admitted_bytes: ByteBudget,
     /// Transactions whose first piece has been let in but not yet applied.
     opening: ByteBudget,
+    file_list: FileListSize,
 }
 
 impl Intake {
@@ -66,6 +68,7 @@ impl Intake {
             held_bytes: ByteBudget::default(),
             admitted_bytes: ByteBudget::default(),
             opening: ByteBudget::default(),
+            file_list: FileListSize::default(),
         }
     }
 
@@ -91,6 +94,9 @@ impl LeaderContext {
         match command {
             Command::Maintain(Maintenance::BeginCheckpoint) => self.begin_checkpoint(proposal).await,
             Command::Maintain(command) => {
+                if matches!(command, Maintenance::Load(LoadCommand::Announce { .. })) && !in_doubt {
+                    self.pressure().check_file_list()?;
+                }
                 self.note(&command);
                 self.append(proposal).await.map(Proposed::Decided)
             }
@@ -391,6 +397,10 @@ impl LeaderContext {
             unspillable,
             log_bytes: BudgetUse { used: log.log_bytes + coming_bytes, limit: settings.budget_bytes },
             log_entries: BudgetUse { used: log.entries, limit: settings.budget_entries },
+            file_list: BudgetUse {
+                used: self.leadership.intake.file_list.bytes(applied.state().catalog()),
+                limit: settings.file_list_bytes,
+            },
             heavy_tables,
         }
     }

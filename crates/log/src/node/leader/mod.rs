@@ -8,6 +8,7 @@
 //! [`flow_control`] and [`pacing`] keep writers from outrunning the delta nodes, and [`undecided`] from overtaking a commit in doubt.
 
 mod admission;
+mod file_list;
 mod flow_control;
 mod intake;
 mod lock_queue;
