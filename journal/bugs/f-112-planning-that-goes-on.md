@@ -23,10 +23,24 @@ These are the most seconds of CPU that followed a cancel, at two or three moment
 Stop points between the physical optimiser's rules were tried, and gained nothing: 14.0 seconds without them and 15.5 with, since the time is within one call. They were taken out again.
 The pool has one more thread, which only `silt` may use, so that it can always plan a `pg_cancel_backend`.
 
-**Still open.** A `SELECT` just below the limits still keeps its thread for those seconds. Deep arrays have no limit.
-These end in time, and stay within memory. DataFusion's walks all pass through the crate `recursive`, so a patched copy
-of that with a stop point would mend most at once. That has not been tried.
+**A third part.** The first four rows come from [the work that CI refused](../loose-ends.md#the-work-that-ci-refused).
 
-One call that is linear in a huge value also runs to its end ([F-133](f-133-calls-on-huge-values.md)). A cast of 48 MB to `TIMESTAMPTZ[]` takes five seconds. Each such loop would need a stop point of its own.
+| query | cause | fix |
+|---|---|---|
+| Over twenty levels of subqueries | DataFusion's check of a plan is exponential ([F-110](f-110-nested-subqueries-never-end.md)). | Silt runs the rules itself for a deep plan, and checks one level at a time. |
+| A union of windows of 200 calls | Our own passes build each window again. | Each node of each of our rewriting walks is a stop point, and so is each physical rule. A query's whole task is now stoppable. |
+| A cross join of 900 tables | Reordering builds each join again for every one above it. | Such a join is not reordered. |
+| A cast of 48 MB to an array | Its loops never asked. | They do. |
+| 299 windows beside 1,600 items, over 8 s | Each item lists the columns of every window. | The items times the square of the windows have a limit. |
+| Slow plans of two roles keep all others waiting | A poll held its thread and its turn to its end. | After 250 ms, its next stop point gives both back, and it goes on outside the pool. |
+
+**Cost.** That limit is new. A join of over about 100 tables of 50 columns runs in its written order. A node may have four more threads for each core, and beyond those a slow plan gets `53000`.
+Each stop point reads the clock, which has not been timed.
+
+**Rejected.** DataFusion's walks all pass through the crate `recursive`. A stand-in for it with a stop point compiled, but was never run: the project patches no crate.
+
+**Still open.** A `SELECT` just below the limits keeps its thread between two stop points. In one run each, on a busy machine and with Silt's own crates unoptimised, the most seconds of CPU after a cancel were
+4.9 for 4,999 aggregates, 1.8 for 200 calls over a partition or 1,500 over one order, and 1.1 for 10,000 keys of `GROUP BY`.
+One call that is linear in a huge value also runs to its end ([F-133](f-133-calls-on-huge-values.md)): `upper`, `translate` and `initcap` of some 40 MB went on for 1.1 to 1.9 s.
 
 **Tests.** The cases of F-112.

@@ -14,4 +14,14 @@ But two queries with no join still took the node to about 1,300 MiB, where the t
 So the change was not kept. It mends one call of many, and that call is one by which the tests reach the overflow.
 To let the overflow outgrow `engine.spill_bytes` would pass the case, but would break that setting's promise and not help on a full disk. So it was not built.
 
-**Test.** The two cases of O-136 are expected to fail. `memory_that_nothing_reserves_fails_its_query_and_not_the_node` shows the join within the limit, when the overflow has room.
+**Fix, in part.** A plan's constants are measured before it runs, and its batches are shortened so that a copy for each row fits. Windows and rows that were computed beforehand keep to that length too.
+A join measures the widest row of the side that it holds, and cuts the other side's batches. So the three queries above are answered. A hash join gathers its output again, so it only fails in time, with `53200`.
+
+**Cost.** A query whose constants have 200 kB runs in batches of 45 rows on a node of 1 GiB, even if it would never have copied them. A join that carries a result of `string_agg` has batches of 64 rows, as one with arrays did. Each query's plan is walked once more. None of this has been timed.
+
+**Rejected.** The allocator could refuse a failed query's block, and `set_alloc_error_hook` could unwind from there. A small program showed that this works, and it would end every such call.
+But that function is unstable, and the project builds on stable Rust alone.
+
+**What is left.** A hash join copies a large value of its streamed side once for each row that it matches, up to a whole batch. The length of its batches is fixed before either side is seen.
+
+**Tests.** The cases of O-136. `memory_that_nothing_reserves_fails_its_query_and_not_the_node` now reaches the overflow by that join, and asks for the answers of the two queries that it used before.

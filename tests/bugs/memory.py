@@ -11,7 +11,7 @@ import threading
 import time
 
 import psycopg
-from harness import SILT, TooSlow, case, happens
+from harness import SILT, TooSlow, case, happens, outcome
 from security import Guarded, message, resident_mib, send, within
 
 # X-7
@@ -145,6 +145,71 @@ def a_constant_array_for_each_row_stays_within_memory_although_the_overflow_is_s
         array = "(SELECT array_agg(i) FROM generate_series(1, 25000::bigint) i)"
         send(cluster.ann(), f"SELECT max(cardinality(CASE WHEN j > 1 THEN {array} END)) FROM generate_series(1, 8000) j")
         cluster.assert_unharmed(10)
+
+
+@case
+def a_large_value_beside_each_of_many_rows_is_answered():
+    """O-136. Each would be copied 8,000 times by one call."""
+    array = "(SELECT array_agg(i ORDER BY i) AS a FROM generate_series(1, 25000::bigint) i)"
+    text = "(SELECT repeat(word, 30000) AS t FROM secrets)"
+    with Guarded("--set", "engine.spill_bytes=64MiB", query_nodes=2) as cluster:
+        cluster.admin.execute("CREATE TABLE n (j INT PRIMARY KEY) WITH (tablets = 1); INSERT INTO n SELECT generate_series(1, 8000)")
+        for mode in ("never", "shuffle"):
+            cluster.admin.execute(f"SET silt.distribute = {mode}")
+            for query, answer in {
+                f"SELECT sum(a[j]) FROM {array} one, n": 32004000,
+                f"SELECT count(*) FROM {array} one JOIN n ON a[j] < j + 1": 8000,
+                f"SELECT sum(({array})[j]) FROM n": 32004000,
+                f"SELECT count(CASE WHEN j > 1 THEN {array} END) FROM n": 7999,
+                f"SELECT sum(({array})[j + c - 8000]) FROM (SELECT j, count(*) OVER () AS c FROM n) w": 32004000,
+                f"WITH w AS (SELECT j, random() FROM n) SELECT sum(({array})[j]) FROM (SELECT j FROM w UNION ALL SELECT j FROM w) u": 64008000,
+                f"SELECT max(length(j || {text})) FROM n": 210004,
+            }.items():
+                found = outcome(cluster.admin, query)
+                assert found == [(answer,)], f"{query} gave {found} with {mode}"
+        cluster.assert_unharmed(0)
+
+
+def assert_join_is_harmless(result, large, rows):
+    with Guarded("--set", "engine.spill_bytes=64MiB") as cluster:
+        cluster.admin.execute("SET statement_timeout = '15s'")
+        send(cluster.admin, f"SELECT max({result}) FROM generate_series(1, {rows}) j JOIN ({large}) one ON k = j / 10000")
+        cluster.assert_unharmed(3)
+
+
+@case
+def a_hash_join_that_repeats_a_large_value_stays_within_memory():
+    """O-136."""
+    assert_join_is_harmless("a[j]", "SELECT array_agg(i) AS a, count(*) % 2 AS k FROM generate_series(1, 2500000::bigint) i", 8000)
+    assert_join_is_harmless(
+        "substr(t, j, 1)", "SELECT string_agg(md5(i::text), '') AS t, count(*) % 2 AS k FROM generate_series(1, 6000) i", 8000
+    )
+    texts = "SELECT string_agg(md5(i::text), '') AS t, count(*) % 2 AS k FROM generate_series(1, 1200000) i GROUP BY i % 200"
+    assert_join_is_harmless("substr(t, j, 1)", texts, 3000000)
+
+
+@case
+def a_large_value_on_the_longer_side_of_a_hash_join_stays_within_memory():
+    """O-136. One of many rows has a large array, and it matches every row of the shorter side."""
+    large = "SELECT array_agg(i) AS a, count(*) % 2 AS k FROM generate_series(1, 2500000::bigint) i"
+    assert_join_is_harmless("a[j]", f"{large} UNION ALL SELECT NULL, g FROM generate_series(1, 100000) g", 100)
+
+
+@case
+def a_flood_of_strangers_does_not_cut_a_slow_login_short():
+    """T-10. They all come from one other address, between the client's connection and its first message."""
+    with Guarded("--set", "postgres.max_connections=20") as cluster, contextlib.ExitStack() as open_sockets:
+        host, port = cluster.nodes("query")[0]["sql"].split(":")
+        connect = lambda source: open_sockets.enter_context(socket.create_connection((host, int(port)), 30, (source, 0)))
+        ours, strangers = connect("127.0.0.1"), [connect("127.0.0.2") for _ in range(100)]
+        while strangers[0].recv(4096):
+            pass
+        greeting = b"\0\3\0\0user\0ann\0\0"
+        answer = b""
+        with contextlib.suppress(ConnectionError):
+            ours.sendall(struct.pack("!I", len(greeting) + 4) + greeting)
+            answer = ours.recv(1)
+        assert answer == b"R", "the client's connection was closed"
 
 
 @case

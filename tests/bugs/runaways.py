@@ -1,5 +1,7 @@
 """Statements that went on after their timeout or took a node past its memory, and two faults that were found beside them (F)."""
 
+import contextlib
+
 import pyarrow as pa
 from harness import Cluster, case, happens, outcome, until
 from loads import loaded
@@ -82,6 +84,67 @@ def planning_hundreds_of_calls_over_one_window_stops():
             assert len(outcome(cluster.admin, f"SELECT {calls} FROM secrets")) == 1, f"this is refused: {calls[:50]}"
 
 
+def assert_stops_when_cancelled(statement, *moments, seconds=10):
+    """It is cancelled after each of these many seconds of processor time."""
+    with Guarded() as cluster:
+
+        def spent_after(moment):
+            start = cpu_seconds(cluster.pid)
+            with contextlib.closing(cluster.connect()) as c:
+                c.pgconn.send_query(statement.encode())
+                until(lambda: not c.pgconn.flush())
+                until(lambda: c.pgconn.consume_input() or not c.pgconn.is_busy() or cpu_seconds(cluster.pid) > start + moment, 120)
+                c.cancel()
+            cancelled = cpu_seconds(cluster.pid)
+            happens(lambda: cpu_seconds(cluster.pid) > cancelled + seconds or cluster.busy_cores() < 0.05, 120)
+            return cpu_seconds(cluster.pid) - cancelled
+
+        for moment in moments:
+            assert spent_after(moment) <= seconds, f"it goes on after a cancel at {moment} s"
+
+
+@case
+def planning_a_union_of_wide_windows_stops():
+    wide = f"SELECT id, {listed('id + # AS c#', 200)} FROM secrets"
+    one = f"SELECT {listed('max(c#) OVER (PARTITION BY word)', 200)} FROM ({wide}) t JOIN secrets USING (id)"
+    assert_stops_when_cancelled(" UNION ALL ".join([one] * 5), 2, 8)
+
+
+@case
+def planning_a_join_of_hundreds_of_tables_stops():
+    assert_stops_when_cancelled(f"SELECT count(*) FROM {listed('secrets t#', 900)}", 4, 8)
+
+
+@case
+def planning_hundreds_of_windows_beside_many_items_stops():
+    windows = lambda count: f"concat({listed('sum(id) OVER (ORDER BY id + #)', count)})"
+    with Guarded() as cluster:
+        cluster.admin.execute("SET statement_timeout = '30s'")
+        assert len(outcome(cluster.admin, f"SELECT {windows(10)}, {listed('id + #', 100)} FROM secrets")) == 1, "a few are refused"
+        result = outcome(cluster.admin, f"SELECT {windows(299)}, {listed('id + #', 1600)} FROM secrets")
+        assert result == "54001", f"it gave {result}"
+
+
+@case
+def planning_just_below_the_limit_on_aggregates_stops_at_once():
+    assert_stops_when_cancelled(f"SELECT concat({listed('sum(id + #)', 4999)}) FROM secrets", 1, 2, 4, 6, seconds=1)
+
+
+@case
+def deep_subqueries_are_checked_in_linear_time():
+    with Guarded() as cluster:
+        before = cpu_seconds(cluster.pid)
+        within = "SELECT id FROM secrets WHERE id IN (@)"
+        queries = {
+            f"SELECT {nested('(SELECT @ FROM secrets)', 25, 'id')} FROM secrets": [(1,)],
+            nested(within, 23, "SELECT id FROM secrets s WHERE EXISTS (SELECT 1 FROM secrets WHERE word = s.word)"): [(1,)],
+            nested(within, 23, "2"): [],
+        }
+        for query, answer in queries.items():
+            assert (found := outcome(cluster.admin, query)) == answer, f"{query[-60:]} gave {found}"
+        assert (spent := cpu_seconds(cluster.pid) - before) < 10, f"they took {spent} s"
+
+
 @case
 def a_long_list_below_many_subqueries_is_answered():
     """The last release answered this in a few seconds."""
@@ -104,7 +167,7 @@ def one_call_on_a_huge_value_stops():
         for cancel_at in (0.2, 0.4, 0.8):
             before = cpu_seconds(cluster.pid)
             spent = lambda: cpu_seconds(cluster.pid) - before
-            with cluster.connect() as c:
+            with contextlib.closing(cluster.connect()) as c:
                 c.pgconn.send_query(statement.encode())
                 until(lambda: spent() > cancel_at, 120, "the start of the cast")
                 c.cancel()

@@ -125,6 +125,21 @@ def statements_of_two_roles_that_are_slow_to_plan_leave_a_thread_for_others():
 
 
 @case
+def beyond_the_spare_threads_slow_planning_is_refused_and_others_are_served():
+    """F-112. One thread has four spare ones."""
+    with Guarded("--set", "engine.threads=1") as cluster:
+        roles, ended = [f"r{number}" for number in range(7)], []
+        for role in roles:
+            cluster.admin.execute(f"CREATE USER {role}; GRANT SELECT ON secrets TO {role}")
+        observing, *sessions = [cluster.connect(0, role) for role in roles]
+        for session in sessions:
+            threading.Thread(target=lambda session=session: ended.append(outcome(session, slow_to_plan())), daemon=True).start()
+        assert happens(lambda: len(ended) >= 2, 60) and ended == ["53000"] * 2, f"these have ended: {ended}"
+        found = within(60, lambda: outcome(observing, "SELECT count(*) FROM secrets"))
+        assert found == [(1,)], f"it gave {found}"
+
+
+@case
 def the_role_silt_is_served_whoever_is_slow_to_plan():
     """F-112."""
     assert_served_beside_slow_planning("ann", "bob", observer="silt")

@@ -79,7 +79,7 @@ impl<T: Clone + Send + Sync + 'static> Flight<T> {
         let Some(mut work) = self.0.unstarted.lock().take() else { return };
         // Many loads find all that they need in memory, and then need no task. A wake-up that goes to this waker is
         // not lost, because a new task is always polled once.
-        if work.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
+        if crate::memory::uninterrupted(|| work.poll_unpin(&mut Context::from_waker(Waker::noop()))).is_pending() {
             self.0.task.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(work)));
         }
     }

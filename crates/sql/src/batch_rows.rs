@@ -13,7 +13,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use datafusion::arrow::array::{Array, AsArray, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use tokio::sync::watch;
+
+use crate::plan_walk::{Walk, WalkPlan};
 
 pub const MAX_BATCH_ROWS: usize = 8192;
 const MIN_BATCH_ROWS: usize = 2;
@@ -22,6 +27,7 @@ const BATCHES_IN_A_SHARE: usize = 32;
 const SMALL_BATCH_BYTES: usize = 512 << 10;
 /// Wide rows do no harm until they add up to this fraction of the query's memory.
 const HARMLESS_FRACTION: usize = 16;
+const SMALL_CONSTANT_BYTES: usize = 256;
 
 /// The limit of one query. It only ever falls, each time by at least half.
 #[derive(Debug)]
@@ -49,6 +55,20 @@ impl BatchRowLimit {
         self.rows.subscribe().wait_for(|&limit| limit < rows).await.ok();
     }
 
+    /// Makes room for the plan's constants, before it runs. One call may copy a constant for each row of a batch.
+    pub fn note_constants(&self, plan: &LogicalPlan) -> Result<()> {
+        let mut row_bytes = 0;
+        plan.apply_throughout(|node| match node {
+            LogicalPlan::Values(_) => Ok(TreeNodeRecursion::Continue),
+            _ => node.apply_exprs(|root| add_large_constants(root, &mut row_bytes)),
+        })?;
+        let fitting = (self.harmless_bytes / row_bytes.max(1)).max(MIN_BATCH_ROWS);
+        if fitting <= self.rows() / 2 {
+            self.rows.send_modify(|limit| *limit = fitting.min(*limit));
+        }
+        Ok(())
+    }
+
     /// Notes rows that an operator has made, and that the next may gather into full batches.
     pub(crate) fn note_rows(&self, rows: usize, bytes: usize) {
         let fitting = self.fitting_rows(rows, bytes);
@@ -70,12 +90,35 @@ impl BatchRowLimit {
     }
 }
 
+fn add_large_constants(root: &Expr, bytes: &mut usize) -> Result<TreeNodeRecursion> {
+    root.apply(|expr| match expr {
+        // A list of constants is only searched.
+        Expr::InList(test) if test.list.iter().all(|item| item.as_literal().is_some()) => {
+            add_large_constants(&test.expr, bytes).map(|_| TreeNodeRecursion::Jump)
+        }
+        // An array's size includes all that shares its buffers.
+        Expr::Literal(value, _) if value.size() > SMALL_CONSTANT_BYTES => {
+            *bytes += if value.data_type().is_nested() { bytes_of_values(&value.to_array()?) } else { value.size() };
+            Ok(TreeNodeRecursion::Continue)
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    })
+}
+
+/// Divides a batch if its query has found its rows to be wide. It is for operators that make longer batches than they were asked for.
+pub fn shortened(batch: RecordBatch, batch_rows: usize) -> impl Iterator<Item = Result<RecordBatch>> {
+    let rows = batch.num_rows();
+    let step = if batch_rows < MAX_BATCH_ROWS { batch_rows } else { rows }.max(1);
+    (0..rows).step_by(step).map(move |start| Ok(batch.slice(start, step.min(rows - start))))
+}
+
 /// What these rows would take if they shared nothing, with each other or with other batches.
 pub fn bytes_of_rows(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| bytes_of_values(column)).sum()
 }
 
-pub(crate) fn bytes_of_values(values: &dyn Array) -> usize {
+/// The same for one column.
+pub fn bytes_of_values(values: &dyn Array) -> usize {
     let views_bytes = values.len() * size_of::<u128>();
     match values.data_type() {
         DataType::Utf8View => views_bytes + values.as_string_view().total_buffer_bytes_used(),

@@ -86,6 +86,14 @@ mod compiled {
 
     type Change<'a, T> = &'a mut dyn FnMut(T) -> Changed<T>;
 
+    /// A changed node's parents are all built again, and one can take most of a second. So each node is a stop point.
+    fn stopping<T>(change: Change<T>) -> impl FnMut(T) -> Changed<T> {
+        |node| {
+            silt_host::memory::stop_point();
+            change(node)
+        }
+    }
+
     pub trait Walks: Sized {
         fn all<'n>(&'n self, look: &mut dyn FnMut(&'n Self) -> Looked) -> Looked;
         fn children_only<'n>(&'n self, look: &mut dyn FnMut(&'n Self) -> Looked) -> Looked;
@@ -115,11 +123,11 @@ mod compiled {
                 }
 
                 fn change_upwards(self, change: Change<Self>) -> Changed<Self> {
-                    self.transform_up(change)
+                    self.transform_up(stopping(change))
                 }
 
                 fn change_downwards(self, change: Change<Self>) -> Changed<Self> {
-                    self.transform_down(change)
+                    self.transform_down(stopping(change))
                 }
             }
         )*};
@@ -131,11 +139,11 @@ mod compiled {
     }
 
     pub fn transform_up_throughout(plan: LogicalPlan, change: Change<LogicalPlan>) -> Changed<LogicalPlan> {
-        plan.transform_up_with_subqueries(change)
+        plan.transform_up_with_subqueries(stopping(change))
     }
 
     pub fn transform_down_throughout(plan: LogicalPlan, change: Change<LogicalPlan>) -> Changed<LogicalPlan> {
-        plan.transform_down_with_subqueries(change)
+        plan.transform_down_with_subqueries(stopping(change))
     }
 
     pub fn apply_exprs(plan: &LogicalPlan, look: &mut dyn FnMut(&Expr) -> Looked) -> Looked {

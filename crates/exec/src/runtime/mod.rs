@@ -8,6 +8,7 @@ mod decaying_rate;
 mod delivery;
 mod disk_calls;
 mod fairness;
+mod long_polls;
 mod memory;
 mod parsing;
 mod progress;

@@ -5,7 +5,8 @@
 //! behind every partition of a large one at each of its steps. In a pool of its own it waits only for the kernel, which
 //! is told to put it first.
 //!
-//! Planning does not yield at all. So the pool for small queries has one thread more than any role but `silt` may use at once.
+//! Planning does not yield at all. So the pool for small queries has one thread more than any role but `silt` may use at once,
+//! and a statement that is slow to plan [leaves the pool](super::long_polls).
 //!
 //! Large queries also pass through [admission control](super::admission).
 //!
@@ -37,12 +38,15 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::admission::{Holdup, QueryAdmission};
 use super::fairness::{self, CpuAccount, CpuLedger, Demotion};
+use super::long_polls;
 use super::progress::QueryProgress;
 use super::queue_length::QueueLength;
 use crate::settings::EngineSettings;
 
 /// Plans are walked recursively, so stacks are large. This takes address space, and memory only as it is used.
 const STACK_BYTES: usize = 128 << 20;
+/// This many roles can each have all of their turns outside the pool for small queries.
+const SLOW_ROLES: usize = 4;
 
 /// The threads that tasks run on. Those that serve the network must stay free to answer heartbeats.
 #[derive(Clone)]
@@ -58,6 +62,8 @@ pub struct Threads {
     turns: Mutex<BTreeMap<RoleId, Arc<Semaphore>>>,
     /// The same for all those roles together. It leaves `silt` a thread, on which to cancel their queries.
     shared_turns: Arc<Semaphore>,
+    /// How many more threads may leave that pool.
+    spare_threads: Arc<Semaphore>,
     large: ThreadPool,
     demoted: ThreadPool,
     ledger: Arc<CpuLedger>,
@@ -72,9 +78,9 @@ impl Threads {
         // It fails only if another engine in this process has set the same tracer.
         set_join_set_tracer(&Inherit).ok();
         let count = settings.thread_count()?;
-        let small = ThreadPool::start("small-query", count + 2, cores, || {})?;
-        let large = ThreadPool::start("large-query", count, cores, || ThreadPriority::Scan.adopt())?;
-        let demoted = ThreadPool::start("demoted-query", count, cores, || {
+        let small = ThreadPool::start("small-query", count + 2, SLOW_ROLES * count, cores, || {})?;
+        let large = ThreadPool::start("large-query", count, 0, cores, || ThreadPriority::Scan.adopt())?;
+        let demoted = ThreadPool::start("demoted-query", count, 0, cores, || {
             ThreadPriority::Background.adopt();
             fairness::join_demoted_pool();
         })?;
@@ -92,6 +98,7 @@ impl Threads {
             small,
             turns,
             shared_turns,
+            spare_threads: Arc::new(Semaphore::new(SLOW_ROLES * count)),
             large,
             demoted,
             ledger,
@@ -128,12 +135,19 @@ impl Threads {
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
         let mut turns = self.turns_of(role).map(|own| ThreadTurns::new(own, self.shared_turns.clone()));
+        let spare_threads = self.small.owned.is_some().then(|| self.spare_threads.clone());
         self.spawn(&self.small, Instant::now(), async move {
-            let mut work = pin!(work);
+            let mut work = pin!(cancel::Scope::current().or_when(long_polls::make_way).enclose(work));
             poll_fn(|context| {
                 // A turn lasts for one poll, so work that waits for anything holds none.
-                let _turn = if let Some(turns) = &mut turns { Some(ready!(turns.poll_take(context))) } else { None };
-                work.as_mut().poll(context)
+                let [_own_turn, shared_turn] =
+                    if let Some(turns) = &mut turns { ready!(turns.poll_take(context)) } else { [None, None] };
+                match &spare_threads {
+                    Some(spare_threads) => {
+                        long_polls::watch(shared_turn, spare_threads, || work.as_mut().poll(context))
+                    }
+                    None => work.as_mut().poll(context),
+                }
             })
             .await
         })
@@ -256,7 +270,7 @@ struct ThreadPool {
 }
 
 impl ThreadPool {
-    fn start(name: &str, threads: usize, cores: &Cores, on_start: fn()) -> Result<Self> {
+    fn start(name: &str, threads: usize, spare_threads: usize, cores: &Cores, on_start: fn()) -> Result<Self> {
         if cores.are_simulated() {
             return Ok(Self { handle: Handle::current(), owned: None });
         }
@@ -264,8 +278,8 @@ impl ThreadPool {
         // New queries arrive on the global queue. By default, a thread would run dozens of long tasks before it looked
         // there.
         builder.worker_threads(threads).thread_name(name).thread_stack_size(STACK_BYTES).global_queue_interval(2);
-        // These read and write the files of queries that spill.
-        builder.max_blocking_threads(threads);
+        // These read and write the files of queries that spill, or replace the threads that leave.
+        builder.max_blocking_threads(threads + spare_threads);
         let runtime = builder.on_thread_start(on_start).enable_all().build()?;
         Ok(Self { handle: runtime.handle().clone(), owned: Some(runtime) })
     }

@@ -41,7 +41,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use silt_scan::fused::read_once_in_order;
-use silt_sql::batch_rows::MAX_BATCH_ROWS;
+use silt_sql::batch_rows::{MAX_BATCH_ROWS, shortened};
 use silt_sql::plan_walk::Walk;
 
 use self::copied_texts::{copy_texts, with_types};
@@ -281,13 +281,14 @@ impl ExecutionPlan for CountedWindowExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let batch_rows = context.session_config().batch_size();
         let output = if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
             let mut input = bounded.input().execute(partition, context.clone())?;
             let (calls, order, schema) = (bounded.window_expr(), bounded.input_order_mode.clone(), self.schema());
             if calls.iter().any(|call| calendar_frames::needs_whole_partition(&**call, &schema)) {
                 WindowRunner::new(calls, &order, input.schema(), context)?.run_by_partitions(input)
             } else {
-                if context.session_config().batch_size() < MAX_BATCH_ROWS {
+                if batch_rows < MAX_BATCH_ROWS {
                     input = copy_texts(input, calls);
                 }
                 input = peers::keep_together(input, calls, &order, &context)?;
@@ -302,6 +303,7 @@ impl ExecutionPlan for CountedWindowExec {
             return internal_err!("{} is not a window", self.window.name());
         };
         let metrics = BaselineMetrics::new(&self.metrics, partition);
+        let output = output.map_ok(move |batch| stream::iter(shortened(batch, batch_rows))).try_flatten();
         let output = output.map_ok(move |batch| batch.record_output(&metrics));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), output)))
     }

@@ -26,4 +26,4 @@ mod usage;
 pub use self::account::{Charged, MemoryAccount, inherit};
 pub use self::governor::{ElasticCache, Governor, QueryNodeMemory, admit, is_full};
 pub use self::metered::Metered;
-pub use self::stopping::{stop_point, stoppable};
+pub use self::stopping::{stop_point, stoppable, stoppable_polls, uninterrupted};

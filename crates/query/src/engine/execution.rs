@@ -329,7 +329,7 @@ impl Execution {
         if self.settings.fuse {
             physical = silt_scan::fused::fuse(physical, estimate.groups, self.settings.batch_rows)?;
         }
-        windows::count_memory(silt_scan::join_output::wrap_joins(physical)?)
+        windows::count_memory(silt_scan::join_output::wrap_joins(physical, self.settings.batch_rows)?)
     }
 
     /// Runs an optimised plan until it ends or its receiver is dropped, and returns the physical plan that ran, with
@@ -342,6 +342,7 @@ impl Execution {
         with_metrics: bool,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let (limit, pool) = (batch_row_limit(&self.context), self.context.memory_pool());
+        limit.note_constants(plan).map_err(from_datafusion)?;
         loop {
             let (rows, reserved_bytes, delivery) = (limit.rows(), pool.reserved(), DeliveryGate::default());
             let shortened = (rows < self.settings.batch_rows).then(|| Box::new(self.with_batch_rows(rows)));

@@ -12,7 +12,7 @@ use futures::{FutureExt, Stream};
 use silt_core::access::RoleId;
 use silt_core::{Error, Result};
 use silt_exec::runtime::{CpuAccount, QueryProgress, Threads, Watchdog};
-use silt_host::memory::MemoryAccount;
+use silt_host::memory::{MemoryAccount, stoppable_polls};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::request::ResultColumn;
@@ -71,7 +71,7 @@ impl RowStream {
         let query = Box::pin(async move {
             tokio::select! {
                 biased;
-                outcome = query => outcome,
+                outcome = stoppable_polls(silt_sql::cancel::check, query) => outcome?,
                 error = watching.overrun(watched) => Err(error),
             }
         });

@@ -54,6 +54,7 @@ use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_exec::statement::StatementValues;
+use silt_sql::deep_subqueries;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{Parameter, PgType, output};
@@ -182,19 +183,14 @@ pub(crate) fn stoppable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::common::Result<LogicalPlan> {
     growth::check_subqueries(&plan)?;
     growth::check_windows(&plan)?;
-    stoppable(|| Ok(state.optimizer().optimize(plan, state, |_, _| {}).and_then(short_circuits::apply)))
-        .map_err(to_datafusion)?
+    stoppable(|| Ok(deep_subqueries::optimise(plan, state).and_then(short_circuits::apply))).map_err(to_datafusion)?
 }
 
 /// DataFusion's physical planner is async, but it yields only for a scan. So each of its stints is [stoppable].
 pub(crate) async fn physical_plan(plan: &LogicalPlan, state: &SessionState) -> datafusion::common::Result<crate::Plan> {
     let plan = barriers::removed(plan)?;
-    let mut planning = state.query_planner().create_physical_plan(&plan, state);
-    std::future::poll_fn(|context| match stoppable(|| Ok(planning.as_mut().poll(context))) {
-        Ok(polled) => polled,
-        Err(error) => std::task::Poll::Ready(Err(to_datafusion(error))),
-    })
-    .await
+    let planning = state.query_planner().create_physical_plan(&plan, state);
+    silt_host::memory::stoppable_polls(silt_sql::cancel::check, planning).await.map_err(to_datafusion)?
 }
 
 /// Runs the passes over the plan, and works out the result's columns.
@@ -276,12 +272,11 @@ fn finish(
 /// Runs DataFusion's analyser, which casts operands to common types. Its checks refuse the subqueries that DataFusion
 /// cannot unnest, so they are left out if it will not have to.
 fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafusion::common::Result<LogicalPlan> {
-    let (analyzer, options) = (state.analyzer(), state.config_options());
     if unnester == Unnester::Silt {
-        return analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options));
+        return deep_subqueries::analyse_unchecked(plan, state);
     }
     growth::check_subqueries(&plan)?;
-    let plan = analyzer.execute_and_check(plan, options, |_, _| {})?;
+    let plan = deep_subqueries::analyse(plan, state)?;
     correlated::check_outer_types(&plan).map(|()| plan)
 }
 

@@ -66,7 +66,7 @@ use datafusion::physical_plan::{
 };
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
-use silt_sql::batch_rows::MAX_BATCH_ROWS;
+use silt_sql::batch_rows::shortened;
 use silt_sql::plan_walk::Walk;
 use silt_sql::scratch::note_batch;
 
@@ -297,7 +297,10 @@ impl ExecutionPlan for FusedExec {
                 states.map_ok(|states| stream::iter(states.into_batches())).try_flatten().boxed()
             }
         };
-        let batches = batches.map_ok(move |batch| stream::iter(shortened(batch, batch_rows))).try_flatten();
+        let batches = batches
+            .inspect_ok(note_batch)
+            .map_ok(move |batch| stream::iter(shortened(batch, batch_rows)))
+            .try_flatten();
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches.map_ok(move |batch| batch.record_output(&metrics)))))
     }
 
@@ -312,14 +315,6 @@ impl ExecutionPlan for FusedExec {
     fn statistics_from_inputs(&self, inputs: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
         Ok(inputs[0].clone())
     }
-}
-
-/// Divides a batch if its query has found its rows to be wide.
-fn shortened(batch: RecordBatch, batch_rows: usize) -> impl Iterator<Item = Result<RecordBatch>> {
-    note_batch(&batch);
-    let rows = batch.num_rows();
-    let step = if batch_rows < MAX_BATCH_ROWS { batch_rows } else { rows.max(1) };
-    (0..rows).step_by(step).map(move |start| Ok(batch.slice(start, step.min(rows - start))))
 }
 
 fn widened(

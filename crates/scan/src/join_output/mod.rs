@@ -1,4 +1,4 @@
-//! An operator that stands above each of DataFusion's joins and does five things.
+//! An operator that stands above each of DataFusion's joins and does six things.
 //!
 //! - It yields now and then. A query can be cancelled, and its thread given to another, only when it yields. Scans
 //!   yield between blocks, but a join can make hours of work out of one block, and DataFusion yields only once in 128
@@ -6,6 +6,7 @@
 //! - It prunes the lists of [`string_buffers`], which would otherwise multiply from one join to the next.
 //! - It merges the [`small_batches`] of a cross join.
 //! - If the join carries arrays, it asks for short batches. A join copies an array once for each row that it matches.
+//! - It keeps a join from copying [`wide_rows`] thousands of times at once, with another of these above each input.
 //! - It keeps a nested-loop join from spilling, since one that does repeats or loses its unmatched rows. Another of these
 //!   operators stands above each input of such a join, lets that input spill again, and compacts its strings.
 //!
@@ -14,11 +15,13 @@
 mod condition;
 mod small_batches;
 mod string_buffers;
+mod wide_rows;
 
 use std::fmt;
 use std::future::ready;
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -29,24 +32,30 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use datafusion::prelude::SessionConfig;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
+use silt_sql::batch_rows::{MAX_BATCH_ROWS, shortened};
 use silt_sql::plan_walk::Walk;
 
 pub(crate) use self::condition::JoinCondition;
 pub use self::string_buffers::compact_strings;
+use self::wide_rows::{WidestRow, is_copied};
+use crate::leaf::ScanExec;
 use crate::yielding::{TIME_SLICE, yield_periodically};
 
-/// The rows in a batch of a join that carries arrays or records.
+/// The rows in a batch of a join that carries arrays, records or the results of `string_agg`.
 const NESTED_BATCH_ROWS: usize = 64;
 
-/// Puts a [`JoinOutputExec`] above every hash join, cross join and nested-loop join in the plan.
-pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+/// Puts a [`JoinOutputExec`] above every hash join, cross join and nested-loop join in the plan. If the query's batches are short,
+/// one also goes above rows that were computed beforehand, which may have had longer ones.
+pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>, batch_rows: usize) -> Result<Arc<dyn ExecutionPlan>> {
     let wrap = |plan: Arc<dyn ExecutionPlan>| {
-        if !is_join(&*plan) {
+        if batch_rows < MAX_BATCH_ROWS && plan.children().is_empty() && !plan.is::<ScanExec>() {
+            return JoinOutputExec::over(plan).map(Transformed::yes);
+        } else if !is_join(&*plan) {
             return Ok(Transformed::no(plan));
         }
-        let may_not_spill = plan.is::<NestedLoopJoinExec>();
-        let join = plan.map_children(|input| match may_not_spill && !input.is::<JoinOutputExec>() {
+        let wraps_inputs = plan.is::<NestedLoopJoinExec>() || copied_side(&*plan).is_some();
+        let join = plan.map_children(|input| match wraps_inputs && !input.is::<JoinOutputExec>() {
             true => Ok(Transformed::yes(JoinOutputExec::over(input)?)),
             false => Ok(Transformed::no(input)),
         })?;
@@ -59,15 +68,44 @@ fn is_join(plan: &dyn ExecutionPlan) -> bool {
     plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>()
 }
 
+/// The left side of a join that copies each of its rows many times, if those may be wide.
+fn copied_side(plan: &dyn ExecutionPlan) -> Option<&Arc<dyn ExecutionPlan>> {
+    let left = is_join(plan).then(|| plan.children()[0]);
+    left.filter(|left| left.schema().fields().iter().any(|field| is_copied(field.data_type())))
+}
+
 /// Passes on a join's batches with their string buffers pruned, and yields to other tasks now and then.
 #[derive(Debug)]
 pub struct JoinOutputExec {
     input: Arc<dyn ExecutionPlan>,
+    /// All partitions of a join share its left side.
+    widest: Arc<WidestRow>,
+}
+
+/// What the inputs of a join with a [`copied_side`] find in their context.
+struct CopyingJoin {
+    join: Arc<dyn ExecutionPlan>,
+    batch_rows: usize,
+    widest: Arc<WidestRow>,
 }
 
 impl JoinOutputExec {
     pub fn over(input: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self { input: condition::make_interruptible(input)? }))
+        Ok(Arc::new(Self { input: condition::make_interruptible(input)?, widest: Arc::default() }))
+    }
+
+    /// Measures or cuts the batches, if this is an input of a join that copies wide rows.
+    fn fit_for_join(&self, batches: SendableRecordBatchStream, above: &CopyingJoin) -> SendableRecordBatchStream {
+        let widest = above.widest.clone();
+        let gathered_rows = above.join.is::<HashJoinExec>().then_some(above.batch_rows);
+        let batches = match above.join.children().iter().position(|input| std::ptr::addr_eq(Arc::as_ptr(input), self)) {
+            None => return batches,
+            Some(0) => batches.inspect_ok(move |batch| widest.measure(batch)).boxed(),
+            Some(_) => {
+                batches.map_ok(move |batch| stream::iter(widest.cut(batch, gathered_rows))).try_flatten().boxed()
+            }
+        };
+        Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches))
     }
 }
 
@@ -85,7 +123,7 @@ impl ExecutionPlan for JoinOutputExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self { input: children.remove(0) }))
+        Ok(Arc::new(Self { input: children.remove(0), widest: Arc::default() }))
     }
 
     fn apply_expressions(
@@ -96,9 +134,11 @@ impl ExecutionPlan for JoinOutputExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let is_nested = self.schema().fields().iter().any(|field| field.data_type().is_nested());
+        let is_long = |ty: &DataType| ty.is_nested() || *ty == DataType::LargeUtf8;
+        let has_long_values = self.schema().fields().iter().any(|field| is_long(field.data_type()));
         let config = context.session_config();
-        let context = match is_nested {
+        let batch_rows = config.batch_size();
+        let context = match has_long_values && is_join(&*self.input) {
             true => changed(
                 &context,
                 config.clone().with_batch_size(config.batch_size().min(NESTED_BATCH_ROWS)),
@@ -107,6 +147,18 @@ impl ExecutionPlan for JoinOutputExec {
             false => context,
         };
         let context = with_spilling(context, !self.input.is::<NestedLoopJoinExec>())?;
+        let above = context.session_config().get_extension::<CopyingJoin>();
+        let context = match copied_side(&*self.input) {
+            Some(_) => {
+                let join = Arc::new(CopyingJoin {
+                    join: self.input.clone(),
+                    batch_rows: context.session_config().batch_size(),
+                    widest: self.widest.clone(),
+                });
+                changed(&context, context.session_config().clone().with_extension(join), context.runtime_env())
+            }
+            None => context,
+        };
         let mut output = self.input.execute(partition, context)?;
         if self.input.is::<CrossJoinExec>() {
             output = Box::pin(RecordBatchStreamAdapter::new(self.schema(), small_batches::merge(output)));
@@ -114,7 +166,9 @@ impl ExecutionPlan for JoinOutputExec {
         let steps = condition::in_steps(&*self.input, output, TIME_SLICE);
         let tidy = if is_join(&*self.input) { string_buffers::prune } else { compact_strings };
         let batches = yield_periodically(steps).filter_map(ready).map(move |batch| tidy(batch?));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        let batches = batches.map_ok(move |batch| stream::iter(shortened(batch, batch_rows))).try_flatten();
+        let batches = Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches));
+        Ok(if let Some(above) = above { self.fit_for_join(batches, &above) } else { batches })
     }
 }
 
@@ -170,7 +224,7 @@ mod tests {
         config.options_mut().optimizer.join_reordering = false;
         let runtime = RuntimeEnvBuilder::new().with_memory_limit(4 << 20, 1.0).build_arc()?;
         let session = SessionContext::new_with_config_rt(config, runtime);
-        let plan = wrap_joins(session.sql(query).await?.create_physical_plan().await?)?;
+        let plan = wrap_joins(session.sql(query).await?.create_physical_plan().await?, MAX_BATCH_ROWS)?;
         Ok(collect(plan, session.task_ctx()).await?.iter().map(|batch| batch.num_rows()).sum())
     }
 

@@ -153,17 +153,19 @@ async fn memory_that_nothing_reserves_fails_its_query_and_not_the_node() {
     let client = cluster.client(0).await;
     let array = "(SELECT array_agg(i ORDER BY i) a, count(*) % 2 k FROM generate_series(1, 20000::bigint) s(i)) p";
     let numbers = "generate_series(1, 8000) t(j)";
+    let huge_array = "SELECT array_agg(i) a, count(*) % 2 k FROM generate_series(1, 2500000::bigint) s(i)";
+    let among_many = format!("{huge_array} UNION ALL SELECT NULL, g FROM generate_series(1, 100000) g");
     let too_large = [
-        format!("SELECT max(a[j]) FROM {array}, {numbers}"),
-        // The numbers are one batch, so it cannot learn that its rows are wide, and start again, before the call has failed it.
-        format!(
-            "SELECT max(length(j || (SELECT repeat(max(i)::text, 150000) FROM generate_series(1, 2) s(i)))) FROM {numbers}"
-        ),
+        format!("SELECT max(a[j]) FROM generate_series(1, 100) j JOIN ({among_many}) p ON k = j / 10000"),
+        format!("SELECT max(a[j]) FROM ({huge_array}) p JOIN {numbers} ON k = j / 10000"),
         "WITH RECURSIVE r (t) AS (SELECT 'ab' UNION ALL SELECT t || t FROM r) SELECT max(length(t)) FROM r".to_owned(),
     ];
     let queries = async {
         let joined = format!("SELECT max(a[j]) FROM {array} JOIN {numbers} ON k = j / 10000");
         assert_eq!(rows(&client, &joined).await, ["8000"]);
+        assert_eq!(rows(&client, &format!("SELECT max(a[j]) FROM {array}, {numbers}")).await, ["8000"]);
+        let text = "(SELECT repeat(max(i)::text, 150000) FROM generate_series(1, 2) s(i))";
+        assert_eq!(rows(&client, &format!("SELECT max(length(j || {text})) FROM {numbers}")).await, ["150004"]);
         for sql in &too_large {
             let error = try_rows_alone(&client, sql).await.expect_err(sql);
             assert_eq!(error.code().map(|state| state.code()), Some("53200"), "{sql}");

@@ -282,7 +282,8 @@ fn parse(texts: &StringViewArray, to: PgType, zone: &TimeZone) -> Result<ArrayRe
         BaseType::Column(ty) => {
             let mut values = VectorBuilder::new(ty.class());
             let mut scratch = Vec::new();
-            for text in texts {
+            for (index, text) in texts.iter().enumerate() {
+                crate::cancel::check_at(index)?;
                 values.push(text.map_or(Ok(Datum::Null), |text| input::text(ty, text.as_bytes(), zone, &mut scratch))?);
             }
             values.finish().to_arrow(ty)

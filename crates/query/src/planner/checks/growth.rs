@@ -15,6 +15,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
+use silt_sql::deep_subqueries::checked_nodes;
 use silt_sql::error::to_datafusion;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::walk::{Tree, walk, walk_expressions};
@@ -32,7 +33,7 @@ const NODE_BYTES: u64 = 100;
 const MAX_ADDED_NODES: u64 = 50;
 /// A condition is not moved if that would add more nodes to it than this.
 const MAX_MOVED_NODES: u64 = 500;
-/// DataFusion checks this many nodes of a plan in about a minute.
+/// DataFusion would check this many nodes in 25 levels of small subqueries.
 const MAX_CHECKED_NODES: u64 = 1 << 28;
 /// This many take about five seconds.
 const MAX_PARTITION_CALLS: usize = 200;
@@ -164,8 +165,7 @@ fn weight_of(expr: &ast::Expr) -> u64 {
     if let ast::Expr::Value(value) = expr { 1 + value.to_string().len() as u64 / NODE_BYTES } else { 1 }
 }
 
-/// Refuses subqueries that are nested too deeply for DataFusion to check a plan that has them. It goes through each subquery
-/// twice for each one that encloses it, and cannot be stopped meanwhile.
+/// Refuses subqueries that are nested absurdly [deep](silt_sql::deep_subqueries).
 pub(crate) fn check_subqueries(plan: &LogicalPlan) -> Result<()> {
     if checked_nodes(plan)? > MAX_CHECKED_NODES { Err(to_datafusion(too_complex())) } else { Ok(()) }
 }
@@ -188,21 +188,6 @@ pub(crate) fn check_windows(plan: &LogicalPlan) -> Result<()> {
         _ => Ok(TreeNodeRecursion::Continue),
     });
     checked.map(drop)
-}
-
-fn checked_nodes(plan: &LogicalPlan) -> Result<u64> {
-    let mut nodes = 0_u64;
-    plan.apply(|node| {
-        node.apply_exprs(|root| {
-            nodes = nodes.saturating_add(plain_size(root));
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        node.apply_subqueries(|subquery| {
-            nodes = nodes.saturating_add(checked_nodes(subquery)?.saturating_add(1).saturating_mul(2));
-            Ok(TreeNodeRecursion::Continue)
-        })
-    })?;
-    Ok(nodes)
 }
 
 fn check_sizes(before: u64, after: u64) -> Result<()> {

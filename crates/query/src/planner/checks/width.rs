@@ -18,6 +18,8 @@ use crate::planner::tree::syntax::{last_name, outcome};
 
 /// Windows that differ only in their frames count as one.
 const MAX_WINDOWS: usize = 300;
+/// For each item of the select list, the columns of all the windows are listed. This allows 100 windows beside the most items.
+const MAX_ITEMS_BY_WINDOWS_SQUARED: usize = MAX_WILDCARDS_OR_KEYS * 100 * 100;
 /// Equal calls count as one.
 const MAX_AGGREGATES: usize = 5_000;
 /// PostgreSQL has no more results and sort keys than this in a query.
@@ -61,9 +63,9 @@ impl Visitor for CallCounter<'_> {
         limit(select.projection.iter().filter(|item| names::of_item(item).is_none()).count(), MAX_WILDCARDS_OR_KEYS)
     }
 
-    fn post_visit_select(&mut self, _: &Select) -> ControlFlow<Error> {
-        self.open.pop();
-        ControlFlow::Continue(())
+    fn post_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        let windows = self.open.pop().map_or(0, |calls| calls.windows.len());
+        limit(select.projection.len() * windows * windows, MAX_ITEMS_BY_WINDOWS_SQUARED)
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {

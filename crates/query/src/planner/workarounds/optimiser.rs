@@ -22,7 +22,7 @@ use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, binary_expr, lit, when,
+    BinaryExpr, Expr, ExprSchemable, JoinType, LogicalPlan, Operator, Projection, binary_expr, lit, when,
 };
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
@@ -43,6 +43,9 @@ use crate::planner::rewrites::RewriteRule;
 
 /// An alias that keeps the simplifier from seeing that two lists are side by side.
 const SCREEN: &str = "__screen";
+/// To reorder joins, DataFusion builds each again for every one above it, and cannot be stopped meanwhile. This many columns take
+/// about a second, as in a join of 100 tables of 50 columns. Larger joins keep the order in which they were written.
+const MAX_REBUILT_COLUMNS: usize = 1 << 23;
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 type RuleWrapper = fn(&Rule, LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
@@ -177,8 +180,11 @@ fn reorder_joins(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfig) -
         let columns = key.column_refs();
         columns.len() != 1 && !matches!(columns.iter().map(|column| &column.relation).all_equal_value(), Ok(Some(_)))
     };
+    let mut rebuilt = 0;
     let found = plan.apply_throughout(|node| {
+        rebuilt += columns_of_joins(node);
         Ok(match node {
+            _ if rebuilt > MAX_REBUILT_COLUMNS => TreeNodeRecursion::Stop,
             LogicalPlan::Join(join) if join.on.iter().any(|(a, b)| spans_tables(a) || spans_tables(b)) => {
                 TreeNodeRecursion::Stop
             }
@@ -187,6 +193,16 @@ fn reorder_joins(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfig) -
         })
     })?;
     if found == TreeNodeRecursion::Stop { Ok(Transformed::no(plan)) } else { rule.rewrite(plan, config) }
+}
+
+/// Those of an inner join, and of all the inner joins directly below it.
+fn columns_of_joins(node: &LogicalPlan) -> usize {
+    match node {
+        LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {
+            join.schema.fields().len() + columns_of_joins(&join.left) + columns_of_joins(&join.right)
+        }
+        _ => 0,
+    }
 }
 
 fn propagate_emptiness(

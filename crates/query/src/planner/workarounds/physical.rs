@@ -75,7 +75,10 @@ impl PhysicalOptimizerRule for KeepingLimits {
 
     fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
         let written = limits::of(&plan)?;
-        let plan = self.0.iter().try_fold(plan, |plan, rule| rule.optimize(plan, options))?;
+        let plan = self.0.iter().try_fold(plan, |plan, rule| {
+            silt_host::memory::stop_point();
+            rule.optimize(plan, options)
+        })?;
         match limits::of(&plan)? {
             kept if kept == written => Ok(plan),
             changed => internal_err!("the optimiser has changed the limits {written:?} to {changed:?}"),

@@ -94,7 +94,7 @@ fn meet_below(plan: Plan, is_order_seen: bool, options: &ConfigOptions) -> Resul
     });
     // What an aggregate requires depends on what it knows of its input, so it is asked only now.
     let inputs = inputs.collect();
-    let plan = replace_children_if_necessary(plan, inputs)?;
+    let plan = with_inputs(plan, inputs)?;
 
     let mut inputs = Vec::new();
     for (rows, required) in plan.children().into_iter().cloned().zip(plan.required_input_ordering()) {
@@ -104,6 +104,12 @@ fn meet_below(plan: Plan, is_order_seen: bool, options: &ConfigOptions) -> Resul
             _ => rows,
         });
     }
+    with_inputs(plan, inputs)
+}
+
+/// Building one window of many calls can take most of a second, so a cancelled query stops between operators.
+fn with_inputs(plan: Plan, inputs: Vec<Plan>) -> Result<Plan> {
+    silt_host::memory::stop_point();
     replace_children_if_necessary(plan, inputs)
 }
 

@@ -20,6 +20,7 @@ pub fn array_items(text: &str) -> Result<Vec<Option<String>>> {
     let mut items = Vec::new();
     inside.ok_or_else(malformed)?;
     while let Some(text) = rest {
+        crate::cancel::check_at(items.len())?;
         let (item, after) = array_item(text.trim_ascii_start()).ok_or_else(malformed)?;
         items.push(item);
         rest = if after.is_empty() { None } else { Some(after.strip_prefix(',').ok_or_else(malformed)?) };
