@@ -1,8 +1,10 @@
 """Names that are swapped under a transaction, and quotes that seem to tell a delimiter."""
 
+import subprocess
+from pathlib import Path
 
 from answers_and_files import SWAP, TWINS
-from harness import Cluster, case, outcome
+from harness import SILT, Cluster, case, outcome
 from operator_cases import SMALL
 from storage import ALLOW, Bucket
 
@@ -69,3 +71,23 @@ def a_quote_does_not_settle_which_of_two_delimiters_a_file_has():
 @case
 def a_quote_does_not_settle_which_of_two_delimiters_a_file_has_control():
     copy_tabs("Smith,Bob")
+
+
+def load_prices(hotel):
+    with Cluster(*SMALL) as cluster:
+        file = Path(cluster.dir, "prices.csv")
+        file.write_text(f"name;price, EUR\n{hotel};3,5\nKrone;4,0\n")
+        done = subprocess.run([SILT, "load", "--dir", cluster.dir, "t", file, "--create"], capture_output=True, text=True, timeout=120)
+        got = outcome(cluster.connect(), "SELECT * FROM t ORDER BY 1")
+        assert "--delimiter" in done.stderr or got == [(hotel, "3,5"), ("Krone", "4,0")], f"it exited with {done.returncode}, and has {got}"
+
+
+@case
+def a_pair_of_quotes_does_not_divide_a_file_of_semicolons_at_its_commas():
+    """A-560"""
+    load_prices('Hotel "Adler"')
+
+
+@case
+def a_pair_of_quotes_does_not_divide_a_file_of_semicolons_at_its_commas_control():
+    load_prices("Hotel Adler")
