@@ -475,6 +475,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-510: A rename hides a transaction's own DDL from `CLONE` and `RESTORE`](bugs/a-510-a-rename-hides-own-ddl.md)
 - [A-511: `LOCK` misses a replaced column, and a swap that is undone](bugs/a-511-a-lock-misses-ddl.md)
 - [A-560: A pair of quotes makes a load divide a file of semicolons at its commas](bugs/a-560-quotes-in-a-field.md)
+- [J-7: Two clones under `REPEATABLE READ` show half of a transaction](bugs/j-7-repeatable-clones.md)
+- [J-8: A parameter before `BETWEEN` is not read as a `REAL` or a text](bugs/j-8-a-parameter-before-between.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

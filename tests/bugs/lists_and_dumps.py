@@ -165,3 +165,14 @@ def a_volatile_subject_is_drawn_once_for_all_constants():
 @sql_case
 def a_volatile_subject_is_compared_with_each_item_by_itself_control():
     agree_on("(9007199254740992 + id) IN (9007199254740992, f)")
+
+
+@sql_case
+def a_parameter_before_between_has_the_type_of_the_low_end():
+    """J-8."""
+    table = "CREATE TABLE t (r REAL, n NUMERIC(5,2), c CHAR(3), u VARCHAR(3), x TEXT); INSERT INTO t VALUES (1, 0.55, '1', '1', '1')"
+    silt, postgres = both(table)
+    spaced = "%s BETWEEN u AND c", "%s NOT BETWEEN x AND c", "%s BETWEEN c AND x", "(%s, 1) BETWEEN (x, 1) AND (c, 1)", "(%s, 1) BETWEEN (c, 1) AND (u, 1)"
+    tests = [("%s BETWEEN r AND n * 2", "1.1"), ("%s BETWEEN n AND n * 2", "1.1"), *((test, "1 ") for test in spaced)]
+    wrong = [test for test, value in tests if len({str(outcome(db, f"SELECT {test} FROM t", [value])) for db in (silt, postgres)}) > 1]
+    assert not wrong, f"these differ from PostgreSQL: {wrong}"

@@ -43,3 +43,26 @@ def a_clone_finds_a_table_that_always_exists():
 def a_clone_has_rows_that_its_table_had_control():
     copies(f"{FILL}; {SWAP}; TRUNCATE staging", "AS SELECT * FROM live")
     copies(f"TRUNCATE live; {FILL.replace('staging', 'live')}", "CLONE live")
+
+
+def clone_two_tables(between):
+    with Cluster() as cluster:
+        a, b = cluster.connect(0), cluster.connect(1)
+        a.execute("CREATE TABLE x (k INT PRIMARY KEY); CREATE TABLE y (k INT PRIMARY KEY)")
+        a.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE x2 CLONE x")
+        b.execute(between)
+        ending = outcome(a, "CREATE TABLE y2 CLONE y; COMMIT")
+        return ending if ending == "40001" else outcome(b, "SELECT (SELECT count(*) FROM x2), (SELECT count(*) FROM y2)")
+
+
+@case
+def repeatable_clones_show_no_half_of_a_transaction():
+    """J-7"""
+    got = clone_two_tables("INSERT INTO x VALUES (1); INSERT INTO y VALUES (1)")
+    assert got in ("40001", [(0, 0)]), f"the clones have {got} rows"
+
+
+@case
+def repeatable_clones_show_no_half_of_a_transaction_control():
+    got = clone_two_tables("INSERT INTO x VALUES (1)")
+    assert got == [(0, 0)], f"it gave {got}"

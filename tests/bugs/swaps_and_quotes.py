@@ -77,7 +77,8 @@ def load_prices(hotel):
     with Cluster(*SMALL) as cluster:
         file = Path(cluster.dir, "prices.csv")
         file.write_text(f"name;price, EUR\n{hotel};3,5\nKrone;4,0\n")
-        done = subprocess.run([SILT, "load", "--dir", cluster.dir, "t", file, "--create"], capture_output=True, text=True, timeout=120)
+        line = [SILT, "load", "--dir", cluster.dir, "t", file, "--create"]
+        done = subprocess.run(line, check=False, capture_output=True, text=True, timeout=120)
         got = outcome(cluster.connect(), "SELECT * FROM t ORDER BY 1")
         assert "--delimiter" in done.stderr or got == [(hotel, "3,5"), ("Krone", "4,0")], f"it exited with {done.returncode}, and has {got}"
 

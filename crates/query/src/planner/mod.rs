@@ -141,10 +141,11 @@ pub(crate) fn query_of(statement: ast::Statement) -> Result<(Box<ast::Query>, Wa
 
 /// Plans a query up to, but not including, the optimiser.
 pub(crate) fn plan(
-    query: Box<ast::Query>,
+    mut query: Box<ast::Query>,
     parameters: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
+    parameter_spaces::split_ranges(&mut query, parameters);
     let parameters = &*stoppable(|| parameter_spaces::with_one_meaning(&query, parameters, relations))?;
     let plan = |mut query: Box<ast::Query>| {
         let parameters = parameters::with_one_type(&query, parameters, relations);

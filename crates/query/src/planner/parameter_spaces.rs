@@ -29,10 +29,12 @@ use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use super::checks::allow;
-use super::parameter_places::{compared_operands, for_each_place};
+use super::dialect::lists::as_comparisons;
+use super::dialect::rows::fields_of;
+use super::parameter_places::{compared_operands, for_each_place, index_of};
 use super::parameters::{bind, cast_compared};
 use super::relations::Relations;
-use super::tree::syntax::{arguments, data_type, last_name, name_of, string, string_in};
+use super::tree::syntax::{arguments, data_type, last_name, literal, name_of, string, string_in};
 use super::typing::nominal::{Nominal, TextType};
 use super::typing::text_types;
 
@@ -55,6 +57,26 @@ struct ParameterUse {
     is_in_select_list: bool,
     /// Whether it is a whole item of that list, which PostgreSQL types last.
     is_result: bool,
+}
+
+/// Gives such a parameter before `BETWEEN` a place for each end.
+pub(super) fn split_ranges(query: &mut ast::Query, parameters: &[Parameter]) {
+    if !parameters.iter().any(Parameter::has_open_spaces) {
+        return;
+    }
+    let has_spaces =
+        |expr: &Expr| index_of(expr).and_then(|at| parameters.get(at)).is_some_and(Parameter::has_open_spaces);
+    let _ = walk_expressions_mut(query, |range| {
+        if let Expr::Between { expr: subject, negated, low, high } = range
+            && (has_spaces(subject)
+                || fields_of(subject).is_some_and(|fields| {
+                    fields.iter().all(|it| literal(it).is_some()) && fields.iter().any(|it| has_spaces(it))
+                }))
+        {
+            *range = as_comparisons(subject, low, high, *negated);
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 /// The parameters, with a type for each of these whose places would not read it alike.

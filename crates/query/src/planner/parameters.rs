@@ -61,14 +61,19 @@ pub(super) fn with_one_type<'a>(
     parameters
 }
 
-/// A parameter before `BETWEEN` takes the type of the low end. That matters for a time of day, and in a row, whose fields are copied.
+/// A parameter before `BETWEEN` takes the type of the low end. That matters for a time of day, for a fraction that becomes a
+/// `REAL`, and in a row, whose fields are copied.
 fn type_subjects_of_ranges(query: &ast::Query, parameters: &mut Cow<'_, [Parameter]>, relations: &Relations<'_>) {
     if parameters.iter().all(|parameter| parameter.ty.is_some()) {
         return;
     }
     let mut subjects = Vec::new();
+    let mut fractions = Vec::new();
+    let is_fraction =
+        |at: &usize| parameters.get(*at).and_then(|it| it.bytes.as_ref()).is_some_and(|it| it.contains(&b'.'));
     let _ = walk_expressions(query, |expr| {
         if let Expr::Between { expr, .. } = expr {
+            fractions.extend(index_of(expr).filter(is_fraction).filter(|&at| parameters[at].ty.is_none()));
             match super::dialect::rows::fields_of(&mut expr.clone()) {
                 Some(fields) => subjects.extend(fields.into_iter().filter_map(|field| index_of(field))),
                 None => subjects.extend(index_of(expr).filter(|&at| parameters.get(at).is_some_and(may_be_open_time))),
@@ -78,10 +83,11 @@ fn type_subjects_of_ranges(query: &ast::Query, parameters: &mut Cow<'_, [Paramet
     });
     subjects.retain(|&index| parameters.get(index).is_some_and(|parameter| parameter.ty.is_none()));
     // Any mistake in the query is reported when it is planned with its values.
-    if !subjects.is_empty()
+    if !(subjects.is_empty() && fractions.is_empty())
         && let Ok((types, _)) = describe(Box::new(query.clone()), parameters, relations)
     {
         subjects.retain(|&index| is_number(&types[index].arrow()) || types[index].arrow().is_temporal());
+        subjects.extend(fractions.into_iter().filter(|&index| types[index] == ColumnType::Real.into()));
         subjects.into_iter().for_each(|index| parameters.to_mut()[index].ty = Some(types[index]));
     }
 }

@@ -166,6 +166,7 @@ impl PastStatement<'_> {
                 let snapshot = self.workspace.snapshot().await?;
                 self.workspace.note_read(table, &snapshot)?;
                 let known_as = snapshot.catalog().tables.get(&table.id).map_or(&table.name, |it| &it.name).clone();
+                let read_at = snapshot.lsn();
                 drop(snapshot);
                 let (held, kept) = self.hold().await?;
                 let origin = self.read(kept.checkpoint, Some(held)).await?;
@@ -173,6 +174,16 @@ impl PastStatement<'_> {
                 let named = origin.catalog().table_named(&known_as).ok_or_else(|| no_such_relation(of))?.clone();
                 if named.id != table.id && !self.workspace.is_lone() {
                     return Err(Error::retry(format!("{known_as} was replaced meanwhile; nothing was written")));
+                }
+                if self.workspace.repeated_snapshot().is_some()
+                    && !self.workspace.is_lone()
+                    && self.loader.context.log.snapshot().await?.last_write(table.id) > read_at
+                {
+                    let message =
+                        format!("{known_as} was written after the transaction's snapshot; nothing was written");
+                    return Err(
+                        Error::retry(message).with_hint("Use CREATE SNAPSHOT, and clone each table AS OF that.")
+                    );
                 }
                 (origin, named, None)
             }

@@ -44,6 +44,14 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
     Ok(())
 }
 
+/// What `BETWEEN` stands for.
+pub(crate) fn as_comparisons(subject: &Expr, low: &mut Expr, high: &mut Expr, negated: bool) -> Expr {
+    use BinaryOperator::*;
+    let (above, both, below) = if negated { (Lt, Or, Gt) } else { (GtEq, And, LtEq) };
+    let compared = |op, end| binary(subject.clone(), op, take(end));
+    Expr::Nested(binary(compared(above, low), both, compared(below, high)).into())
+}
+
 fn reads_a_column(item: &Expr) -> bool {
     let found = walk_expressions(item, |part| match part {
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),

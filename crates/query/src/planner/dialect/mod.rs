@@ -9,7 +9,7 @@ pub(crate) mod containers;
 mod inner_names;
 mod join_aliases;
 pub(crate) mod key_groups;
-mod lists;
+pub(crate) mod lists;
 pub(crate) mod named_windows;
 pub(crate) mod namesakes;
 pub(crate) mod outer_names;

@@ -495,14 +495,11 @@ fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
 
 /// As in PostgreSQL, `BETWEEN` is two comparisons, each with its own types. It stays whole only if its subject must not be copied.
 fn two_comparisons(subject: &Expr, low: &mut Expr, high: &mut Expr, negated: bool) -> Option<Expr> {
-    use BinaryOperator::*;
     // A parameter has one type at both ends. Ranges that are nested double at each level.
     if may_be_parameter(subject) || is_volatile(subject) || subject.to_string().len() > MAX_COPIED_BYTES / 8 {
         return None;
     }
-    let (above, both, below) = if negated { (Lt, Or, Gt) } else { (GtEq, And, LtEq) };
-    let compared = |op, end| binary(subject.clone(), op, take(end));
-    Some(Expr::Nested(binary(compared(above, low), both, compared(below, high)).into()))
+    Some(super::lists::as_comparisons(subject, low, high, negated))
 }
 
 /// A parameter's value, unlike a literal, has no place in the query's text.
