@@ -394,6 +394,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-384: Three odd values differ between the copy and the log](bugs/a-384-odd-values-by-copy-and-log.md)
 - [A-410: A cascade that only the new primary has is missed](bugs/a-410-cascade-of-the-new-primary.md)
 - [A-411: `SET STATEMENT` hides a logged query's writes](bugs/a-411-query-under-set-statement.md)
+- [A-564: `CREATE TABLE … AS VALUES` hides a function's writes](bugs/a-564-query-of-values.md)
 - [A-412: Another role's partition stops the source if its first writer is older](bugs/a-412-open-writer-and-anothers-partition.md)
 - [A-413: A label that only the new primary has stops the source](bugs/a-413-label-of-the-new-primary.md)
 - [A-414: With two connections, a comparison beside the follower never ends](bugs/a-414-comparison-with-two-connections.md)

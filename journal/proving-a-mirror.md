@@ -63,6 +63,14 @@ A look takes longer with more tables and partitions, and the delay grows with it
 | `lag_seconds` is reset at a position that may be 4 s old. | True by reading. It is now the time at which that position was asked for, which is every second. |
 | `idle_session_timeout` and `transaction_timeout` end a source's connections. | The first was shown, and has a case. Both are now switched off in its sessions. |
 | A rival moves the slot between its check and the stream's start. | No: it is checked again while the stream holds it. |
+| I-4 with a renamed or added column, with a crash and without. | All four were run, and held: what the mirror had shown outlasted the crash. |
+| A standby is promoted. | It was run, with one that lacked a mirrored row. The source waited while it was a standby, and then copied its rows. |
+| Silt is restored under load, and has hidden rows then. | It was run in place and from a backup, for a table and a shard, each in the middle of a copy. Every read was whole. `RESTORE TABLE` of the shard's state got `55000`, and a later `UNDROP` was right. |
+| Copies of over 32 MiB under faults, and cut links. | They [held](resuming-a-copy.md#what-was-run). |
+| `CONNECTION` to another server leaves a slot on the old one. | True, and its notice names what is left. After a failover the old server cannot be reached at all. |
+| Full or failing disks under a source, and a query node that is cut off from only some peers. | Not run. A source commits as any client does, and the audit has those faults for clients. |
 
 The random test found a needless copy in the first fix: a new partition's first row was missed because a transaction that had yet to arrive had changed it. The commit now waits for the stream.
 It then passed 80 rounds on each of six other seeds, two each with PostgreSQL 14, 15 and 18, which checked 16,410 reads. Both of its short runs fail on `1cfe6aed`.
+
+Long runs on new seeds found nothing. `f34dcdc8` held for 150 rounds of 7100 and 7101, and 200 of 7102 to 7105, with 59,015 checked reads. Once copies could go on, 100 rounds of 7300 and 7301 held, with 6,240.

@@ -38,12 +38,22 @@ The locks remain because MariaDB counts a transaction in `gtid_binlog_pos` befor
 ## Leads
 
 - After a failover, a purged log stopped the source as "another server". The witness now names the server that last showed it, and `a_replica_that_takes_over_needs_no_copy` ends with that purge.
-- A failover between a copy's snapshot and its catching up could join two histories. Catching up now proves the snapshot's witness first. No case times that.
+- A failover between a copy's snapshot and its catching up could join two histories. The copy now starts over. No case times that.
 - `RESET MASTER`, during a pause or not, and DDL under `sql_log_bin = 0` have cases. Unlogged DDL that leaves the logged types alike, such as a rename, is still not seen.
-- Two primaries that write in one domain were not tried.
+- Two primaries of MariaDB that write in one domain cause copy after copy, for a transaction out of order. In four bursts no read was torn, the source never failed, and the mirror ended equal.
+- I-3's case holds on MySQL 9.6 with `sync_binlog = 0`.
 
 ## The random test
 
 `tests/bugs/source_mysql_random.py` held for 30 rounds on each of the seeds 11 to 14 with MariaDB 10.11, with 9,134 checked reads, and for 20 rounds of seed 16 with MySQL 9.6, with 3,602.
 Its first form told a needless copy by `rows_copied`, and failed once. That column adds a node's report to the catalog's count, so it can count a finished copy twice for a moment,
 which is the likely cause. The test now reads the nodes' logs.
+
+Long runs on new seeds found nothing:
+
+| build | server | seeds | rounds of each | checked reads |
+|---|---|---|---|---|
+| `f34dcdc8` | MariaDB | 7100, 7101 | 100 | 13,116 |
+| with the fix of G-51 | MySQL | 7110, 7111 | 100 | 29,951 |
+| with that of C-26 too | MariaDB | 7300, 7301 | 100 | 11,589 |
+| the same | MySQL | 7303 | 80 | 13,818 |

@@ -21,3 +21,14 @@ The catalog has the position, and for each table the digest of its description a
 - A try raises the version of its tables' schemas, which shuts out an earlier piece whose commit was in doubt. A note that is in doubt ends the run.
 - MySQL's patch used to be given by a table's last range, and is now given by the first. Otherwise a range that counted as read could lack rows.
 - A slot can be given up after a shard has decided to keep its hidden rows. So it decides again just before it begins a table anew.
+
+## What was run
+
+| test | result |
+|---|---|
+| The random test of sources with a third of the reads cut, 80 rounds of seeds 7200 and 7202 on PostgreSQL | 233 copies went on, and 47,453 reads were right. |
+| The same with seed 7201, on MariaDB | 22 went on, and 9,057 reads were right. |
+| Three copies of a table of 230 MB, with cuts and kills, under a writer that moves keys. Whole and as a shard on PostgreSQL, as a shard on MariaDB, and whole on MySQL. | 17 went on, 81 reads were whole, and each mirror ended equal. |
+
+The first runs on PostgreSQL missed the usual test's 90 seconds for a round. A task rests for up to ten seconds after each failure, even one that made progress, and the table had dozens of partitions.
+The test with cuts therefore waits for 600.

@@ -10,4 +10,4 @@
 
 **Test.** The cases of C-5 in `suspected_cases.py` and `shard_rewrites.py`.
 
-**Cost.** After such a `DROP SOURCE`, others get `55000` for a write to the table until the rows are gone. The lead about `RESTORE TABLE`, `UNDROP` and backups was read and not run: the first refuses a state with hidden rows, a fed table cannot be dropped, and a restored source settles its rewrites while it is paused.
+**Cost.** After such a `DROP SOURCE`, others get `55000` for a write to the table until the rows are gone. The lead about `RESTORE TABLE`, `UNDROP` and backups was [run, and held](../proving-a-mirror.md#the-testers-leads): the first refuses a state with hidden rows, a fed table cannot be dropped, and a restored source settles its rewrites while it is paused.

@@ -34,13 +34,13 @@ def a_cascade_that_only_the_new_primary_has_is_noticed_control():
     roll_out_a_foreign_key("RESTRICT")
 
 
-def fill_a_table_by_a_function(prefix):
+def fill_a_table_by_a_function(prefix, query="SELECT f() AS n"):
     with mirrored() as (origin, client):
         origin.ask("CREATE DATABASE other")
         origin.ask("DELIMITER //\nCREATE FUNCTION f() RETURNS int DETERMINISTIC BEGIN UPDATE shop.t SET n = 7; RETURN 1; END//", "other")
         origin.insert(3)
         origin.expect_mirror(client, "t")
-        origin.ask(f"SET binlog_format = STATEMENT; {prefix} CREATE TABLE made SELECT f() AS n", "other")
+        origin.ask(f"SET binlog_format = STATEMENT; {prefix} CREATE TABLE made {query}", "other")
         expect_same_or_stopped(origin, client)
 
 
@@ -54,6 +54,12 @@ def a_logged_query_under_set_statement_is_noticed():
 def a_logged_query_under_set_statement_is_noticed_control():
     """A-411"""
     fill_a_table_by_a_function("SET max_statement_time = 60;")
+
+
+@case
+def a_logged_query_of_values_is_noticed():
+    """A-564"""
+    fill_a_table_by_a_function("", "AS VALUES (f())")
 
 
 def write_to_an_admins_partition(is_open_before):

@@ -48,7 +48,16 @@ impl StatementKind {
 /// Where rows are logged, `CREATE TABLE … SELECT` comes without its query.
 fn fills_a_table(words: Keywords<'_>) -> bool {
     let mut words = words.skip_while(|word| matches!(*word, "create" | "or" | "replace" | "temporary"));
-    words.next() == Some("table") && words.any(|word| word == "select")
+    if words.next() != Some("table") {
+        return false;
+    }
+    let words = Vec::from_iter(words);
+    (0..words.len()).any(|at| match words[at..] {
+        // These are the bounds of partitions.
+        ["values", "less", "than", ..] | ["values", "in", ..] => false,
+        ["select" | "values" | "table", ..] => true,
+        _ => false,
+    })
 }
 
 /// The words that are outside comments and quotes.
@@ -142,6 +151,10 @@ mod tests {
             ("analyze table t", Harmless),
             ("analyze update t set n = 1", Other),
             ("create temporary table u select f()", Other),
+            ("create table u as values (less())", Other),
+            ("create table u table v", Other),
+            ("create table u (k int) partition by range (k) (partition p values less than (1))", Ddl),
+            ("create table u (k int) partition by list (k) (partition p values in (1))", Ddl),
             ("create table u (`select` int comment 'don\\'t select')", Ddl),
             ("create view v as select 1", Ddl),
             ("rollback to `a`", RollbackToSavepoint),
