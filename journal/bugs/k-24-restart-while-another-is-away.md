@@ -1,7 +1,6 @@
 # K-24: Writes stopped if one log node restarted while another was away
 
-**[Pledges](../pledges.md) fixed it,** for a node that has been away for 20 s. They are the last idea below. It stays open for a restart before that, which the argument below rules out.
-The rest of this page is from before the fix.
+**It is fixed but for a moment, and no fix is possible for that.** [Pledges](../pledges.md) let a node restart once it has noticed that the other is away. It stays open for a node that stops before it could notice.
 
 **How it shows.** A is away, and B and C go on. B restarts with a sound disk. It waits for A's answer, so there is no majority until A is back.
 
@@ -17,11 +16,29 @@ is that history. So no rule that looks only at B's disk and at C can be safe.
 
 Whatever goes on in the one history goes on in the other, and loses an acknowledged write (P1). So a fix must give up step 1, and stop writes in another case, or else trust a disk.
 
-**What was considered.** None of these was built.
+[`sudden_restart.rs`](../../crates/log/tests/model/sudden_restart.rs) runs both histories through the model, and checks that B, C and the bucket end exactly alike. It does so too with pledges that stand before the write.
+
+**The window.** A pledge used to be made after 20 s. The model reads no clock, and lets a node pledge at any moment, so safety does not depend on that time. What it buys is step 1 while the store is away,
+since B cannot end a pledge without C or the store.
+
+| A | B pledges | what that costs |
+|---|---|---|
+| refuses connections | at once | Nothing of step 1, unless a firewall is refusing. A process that has died must hear from both others when it starts. |
+| is silent | after 1.5 s | A returns, C is lost before it hears of that, and the store is away: the log waits for C or the store. That now follows an absence of 1.5 s, where it took 20. |
+
+[Long polls](../../crates/log/src/node/pledges/presence.rs) bring the news of a death and of an offer at once, where gossip took a second. In simulation, with disks that take no time, B restarts on an old disk 0.1 s after a kill, and 2 s after a cut.
+
+Every restart now makes pledges. So a node that has restarted is `up` only when no other ignores it, or a rolling restart might need the store. And a leader that is stopping makes none.
+A log node that moves to a new address while another is away needs the store, which used to be so only after 20 s.
+
+**What else was considered.**
 
 | idea | why not |
 |---|---|
 | Trust a disk that reaches its watermark, or all that C has seen of it. | The watermark is copied with the disk, and C saw nothing of the write. |
 | Trust it if A refuses connections. | A firewall does that too while A runs, and a machine that has died does not. |
-| While A is away, B promises C to ignore A until C releases it. | That is safe. But if C is then lost and A's partition heals, A and B cannot go on, and today they can. |
-| The same, but B may take its promise back by a conditional put in the bucket. | This may work. It gives up step 1 while the store is away, and is a new protocol that needs model checking first. It does not help if B restarts before it has promised, as in the case. |
+| Acknowledge no write without a node until the pledges stand. | It closes nothing. In the harmful history A and B pledge to each other, and then A is away and B has forgotten. Each silent follower would also stop writes for 1.5 s. |
+| Acknowledge no write without a node until the bucket says so. | That would close it. But with the store away, one lost node would stop all writes (P52, P56), and commits would wait for the slowest of three. |
+
+**Tests.** The cases of K-24, of which `one_of_two_log_nodes_that_died_together_comes_back_alone` is expected to fail. The first case restarts B just after one write, and is a race with B's pledge.
+In simulation, `they_need_wait_only_a_tenth_of_a_second_after_a_kill_and_two_after_a_cut` and `a_rolling_restart_needs_no_store_however_quickly_it_follows_each_nodes_coming_up`.

@@ -7,6 +7,7 @@
 
 mod state;
 mod steps;
+mod sudden_restart;
 
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
