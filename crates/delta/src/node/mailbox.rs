@@ -437,7 +437,11 @@ impl Mailbox {
             state.queued_bytes = 0;
             std::mem::take(&mut state.queue)
         };
-        tracing::error!(tablet = %self.id, %error, "giving up a tablet, to rebuild it");
+        if error.is_retry() {
+            tracing::warn!(tablet = %self.id, %error, "a tablet waits no longer for its key indexes");
+        } else {
+            tracing::error!(tablet = %self.id, %error, "giving up a tablet, to rebuild it");
+        }
         metrics::counter!("silt_delta_tablet_failures_total").increment(1);
         abandoned.iter().for_each(|work| work.abandon(&error));
         self.progress.notify_waiters();
