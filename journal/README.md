@@ -70,6 +70,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Who gives way when queries want more than the cores](who-gives-way.md)
 - [Pools](pools.md)
 - [A small fleet that loses a node, or is offered too much](riding-out-a-loss.md), and the next run on many machines
+- [`elastic` and `big-delta` on one machine](side-runs-on-one-machine.md)
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md), [plans that fell off a cliff](no-cliffs.md), and [the memory that a query did not count](uncounted-memory.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 - [Lists of functions, and edge values](lists-of-functions.md)

@@ -30,7 +30,6 @@ The fixes of what those five found have not been attacked. These leads have no c
 - `numeric = ANY (real[])` rounds its subject if the array is computed, and `text = ANY (ARRAY[char, name, text])` misses a trailing space.
 - By reading, a MySQL source of `1cfe6aed` compares no rows if its server restarts during the upgrade itself.
 - No case has a rename from a Debezium that sends no id of its run.
-- Deleting three quarters of the rows did not free full delta disks.
 - A dump of PostgreSQL's fails at `setval` for a `SERIAL` whose default was dropped.
 
 ## The sixteenth round

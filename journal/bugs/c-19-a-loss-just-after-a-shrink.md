@@ -13,4 +13,4 @@ A second holder now follows the tombstones of those files, which it would otherw
 
 **Cost.** A shrink to one copy in memory moves up to twice the bytes before it ends, within the same 90 s. Such a fleet keeps some tombstones twice. Neither was timed.
 
-**Not done.** `elastic` has not been run again. A joiner does not wait for its second copies, and a fleet with no disk cache has none. The journal's other remedy, to fetch all of a block's hot columns at a miss, was not tried.
+**Not done.** `elastic` now [rides out that kill](../side-runs-on-one-machine.md) on nodes of 2 GiB, but not with more rows on nodes of 1 GiB. A joiner does not wait for its second copies, and a fleet with no disk cache has none. The journal's other remedy, to fetch all of a block's hot columns at a miss, was not tried.
