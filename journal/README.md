@@ -479,6 +479,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-560: A pair of quotes makes a load divide a file of semicolons at its commas](bugs/a-560-quotes-in-a-field.md)
 - [J-7: Two clones under `REPEATABLE READ` show half of a transaction](bugs/j-7-repeatable-clones.md)
 - [J-8: A parameter before `BETWEEN` is not read as a `REAL` or a text](bugs/j-8-a-parameter-before-between.md)
+- [A-580: DDL hides the loss of a temporary table](bugs/a-580-ddl-hides-a-lost-temporary-table.md)
+- [A-581: A temporary table that was rolled back counts as lost](bugs/a-581-a-temporary-table-rolled-back.md)
+- [A-582: A transaction copies one table, and empties the next of that name in its path](bugs/a-582-a-namesake-along-the-path.md)
+- [A-583: A writer that renames its schema misses a rotation](bugs/a-583-a-writer-renames-its-schema.md)
+- [A-584: Truncated rows come back by a later statement](bugs/a-584-truncated-rows-return-later.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

@@ -134,3 +134,29 @@ def a_restore_gives_no_serial_twice():
 @case
 def a_restore_gives_no_serial_twice_control():
     restore_and_number(False)
+
+
+@case
+def a_table_further_along_the_path_is_not_emptied():
+    """A-582"""
+    copy = "CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 7 id; SET search_path = public, s; COMMIT; BEGIN; INSERT INTO u SELECT * FROM t"
+    race(["ALTER TABLE t RENAME TO old"], "SELECT * FROM s.t", [(7,)], write=copy, then=["TRUNCATE t"])
+
+
+@case
+def a_writer_that_renames_its_schema_notices_a_rotation():
+    """A-583"""
+    race(ROTATION, "SELECT id FROM live.t", [(3,)], write=f"{WRITE}; ALTER SCHEMA public RENAME TO live")
+
+
+@case
+def truncated_rows_are_not_written_back_by_a_later_statement():
+    """A-584"""
+    back = "INSERT INTO t SELECT * FROM u ON CONFLICT DO NOTHING"
+    race(["TRUNCATE t"], "SELECT * FROM t", [], write="INSERT INTO u SELECT * FROM t", then=[back])
+
+
+@case
+def a_write_of_no_row_outlasts_the_drop_of_its_table():
+    """A-501"""
+    race(["DROP TABLE u"], THREE, [(3,)], write=f"{WRITE}; DELETE FROM u", may_fail=False)

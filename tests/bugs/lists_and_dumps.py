@@ -135,6 +135,12 @@ def a_serial_of_a_table_with_a_long_name_is_restored():
 
 
 @sql_case
+def a_serial_and_a_key_of_a_table_with_a_long_name_are_restored():
+    """A-476."""
+    restore_a_serial_of("t" * 62)
+
+
+@sql_case
 def a_serial_of_a_table_with_a_long_name_is_restored_control():
     restore_a_serial_of("t" * 50)
 

@@ -37,3 +37,19 @@ def a_connection_goes_on_if_it_had_no_temporary_table_left():
 def a_connection_goes_on_if_it_had_no_temporary_table_left_control():
     got = after_a_pause(["CREATE TEMP TABLE t (k INT)", "CREATE TEMP TABLE n (k INT)", "DROP TABLE n"], "SELECT * FROM t")
     assert got == ["55000"], f"the name of a lost table gave {got}"
+
+
+@case
+def ddl_does_not_hide_the_loss_of_a_temporary_table():
+    """A-580"""
+    later = "INSERT INTO public.t VALUES (1)", "CREATE TABLE public.u (k INT)", "DELETE FROM t", "SELECT * FROM public.t"
+    got = after_a_pause(["CREATE TEMP TABLE t (k INT)"], *later)
+    assert got == ["INSERT 0 1", "CREATE TABLE", "55000", [(1,)]], f"it gave {got}"
+
+
+@case
+def a_temporary_table_that_was_rolled_back_spoils_no_connection():
+    """A-581"""
+    job = "BEGIN; CREATE TEMP TABLE n (k INT) ON COMMIT DROP; "
+    got = after_a_pause([job + "COMMIT", job + "ROLLBACK"], "SELECT * FROM t")
+    assert got == [[]], f"it gave {got}"

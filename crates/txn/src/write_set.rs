@@ -271,7 +271,7 @@ impl WriteSet {
 
     /// Order matters only within a table, so a write is appended to that table's last write if the two are alike.
     pub fn push(&mut self, write: TableWrite) {
-        self.names.note(&write.table, NameUse::Write);
+        self.names.note(&write.table, if write.batches.is_empty() { NameUse::Read } else { NameUse::Write });
         let since_ddl = self.steps[self.saved_steps..].iter_mut().rev().map_while(|step| match step {
             WriteStep::Write(write) => Some(write),
             WriteStep::Ddl(..) => None,

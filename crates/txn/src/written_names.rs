@@ -27,6 +27,8 @@ pub(crate) struct WrittenNames {
     tables: BTreeMap<RelationName, NameMeanings>,
     /// What each change to those replaced, in order.
     undo: Vec<(RelationName, Option<NameMeanings>)>,
+    /// Those that it has only read, and that have gone. Without its schema, such a name may now lead further along the path.
+    vacated: Vec<RelationName>,
 }
 
 impl WrittenNames {
@@ -65,14 +67,16 @@ impl WrittenNames {
 
     /// Fails if this table's name, or that of a column, meant another one earlier, unless both uses only read.
     pub fn check(&self, table: &Table, usage: NameUse) -> Result<()> {
-        match self.tables.get(&table.name) {
+        let vacated = self.vacated.iter().find(|name| usage == NameUse::Write && name.name() == table.name.name());
+        match self.tables.get(vacated.unwrap_or(&table.name)) {
             Some(then) if then.usage.max(usage) == NameUse::Write && !then.hold_in(table) => Err(then.broken()),
             _ => Ok(()),
         }
     }
 
     /// Fails if a name that has been written under means something else in this catalog, which has the transaction's own DDL.
-    pub fn check_written(&self, own: &Catalog) -> Result<()> {
+    pub fn check_written(&mut self, own: &Catalog) -> Result<()> {
+        self.vacated = self.tables.keys().filter(|name| !own.names.contains_key(*name)).cloned().collect();
         let is_broken = |then: &&NameMeanings| !own.table_named(&then.table.name).is_some_and(|now| then.hold_in(now));
         self.written().find(is_broken).map_or(Ok(()), |then| Err(then.broken()))
     }
@@ -86,7 +90,7 @@ impl WrittenNames {
         self.tables.values().filter(|then| then.usage == NameUse::Write)
     }
 
-    /// Checks the tables that the transaction's own DDL has changed, and forgets the names to which it has given another meaning.
+    /// Checks the tables that the transaction's own DDL has changed, and follows them to their new names and columns.
     pub fn follow_own_ddl(&mut self, before: &Catalog, after: &Catalog) -> Result<()> {
         let tables = self.tables.keys().filter_map(|name| Some((before.table_named(name)?, after.table_named(name))));
         let is_changed = |&(old, new): &(&Arc<Table>, Option<&Arc<Table>>)| {
@@ -97,7 +101,9 @@ impl WrittenNames {
         for (old, new) in Vec::from_iter(tables.filter(is_changed)) {
             self.check(old, NameUse::Write)?;
             if new.is_none_or(|new| !self.tables[&old.name].hold_in(new)) {
+                let usage = self.tables[&old.name].usage;
                 self.undo.push((old.name.clone(), self.tables.remove(&old.name)));
+                after.tables.get(&old.id).into_iter().for_each(|moved| self.note(moved, usage));
             }
         }
         Ok(())

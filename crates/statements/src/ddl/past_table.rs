@@ -153,6 +153,7 @@ impl PastStatement<'_> {
             return Ok(Some(already_exists(&name)));
         }
         self.check_creatable(&name)?;
+        super::sequence_names::check_free(&now, &name)?;
         let (origin, table, notice) = match as_of {
             Some(text) => {
                 let (origin, described) = self.origin_as_of(&text).await?;

@@ -49,6 +49,7 @@ fn new_names(catalog: &Catalog, table: &Table) -> BTreeMap<String, String> {
     let limit = if table.name.name().len() <= KEPT_NAME_BYTES { KEPT_NAME_BYTES } else { usize::MAX };
     let kept = |name: &RelationName| cut(name.name(), limit).to_owned();
     let mut taken: HashSet<_> = catalog.names_in(schema).chain([&table.name]).map(kept).collect();
+    taken.extend(table.key_name().map(|name| cut(&name, limit).to_owned()));
     for other in catalog.tables.values().filter(|it| it.name != table.name && it.name.schema() == schema) {
         taken.extend(numbered(catalog, other).map(|column| kept(&other.sequence_name(column))));
     }

@@ -6,23 +6,29 @@
 //! A: COMMIT                                      would bring back rows that either order leaves gone
 //! ```
 //!
-//! An upsert has no read set that could show this, as that of an `UPDATE` does. So A relies on the table not having been emptied.
+//! An upsert has no read set that could show this, as that of an `UPDATE` does if it made the first read.
+//! So A relies on the table not having been emptied.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use silt_log::{Premise, ReadSetKind};
 
 use crate::workspace::Workspace;
+use crate::write_set::WriteStep;
 
 /// Call this once, just before the write set is proposed.
 pub(super) fn protect(workspace: &mut Workspace) {
-    let upserts = workspace.writes_mut().table_writes_mut().filter(|write| {
-        write.basis.as_ref().is_none_or(|basis| basis.repair.read_set_kind() == ReadSetKind::HintsFresh)
-    });
-    for id in BTreeSet::from_iter(upserts.map(|write| write.table.id)) {
-        if let Some((then, _)) = workspace.tables_read().get(&id) {
-            let premise = Premise::Rows { name: then.name.clone(), table: id, newest: then.newest_tablet() };
-            workspace.writes_mut().add_premise_before_ddl(premise);
+    let mut premises = BTreeMap::new();
+    for step in workspace.writes().steps() {
+        if let WriteStep::Write(write) = step
+            && let Some((then, first_read)) = workspace.tables_read().get(&write.table.id)
+            && write.basis.as_ref().is_none_or(|basis| {
+                basis.since > *first_read || basis.repair.read_set_kind() == ReadSetKind::HintsFresh
+            })
+        {
+            let premise = || Premise::Rows { name: then.name.clone(), table: then.id, newest: then.newest_tablet() };
+            premises.entry(then.id).or_insert_with(premise);
         }
     }
+    premises.into_values().for_each(|premise| workspace.writes_mut().add_premise_before_ddl(premise));
 }

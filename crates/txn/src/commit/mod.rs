@@ -102,6 +102,7 @@ impl OptimisticCommit {
             workspace.private_sequences().check_lenders(&catalog)?;
             Box::pin(migration::protect(workspace)).await?;
             reloaded = Box::pin(reload::protect(workspace)).await?;
+            workspace.note_temporaries(false);
         }
         let mut stager = None;
         let mut rows_dropped = 0;

@@ -32,6 +32,7 @@ use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
 use crate::table_write::TableWrite;
 use crate::values::literal::Bindings;
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
+use crate::written_names::NameUse;
 
 pub struct Workspace {
     resources: Arc<Resources>,
@@ -409,6 +410,9 @@ impl Workspace {
     pub async fn push_ddl_without_premises(&mut self, ddl: Ddl) -> Result<bool> {
         self.fresh_catalog().await?;
         let view = self.view.as_mut().expect("a refresh leaves a view");
+        if let Some(table) = ddl.target().and_then(|name| view.catalog().table_named(name)) {
+            self.writes.names.check(table, NameUse::Write)?;
+        }
         let displaced = displaced_by(&ddl, view.catalog(), view.snapshot().lsn);
         // To keep the earlier catalog makes the DDL copy it.
         let before = (!self.writes.names.is_empty()).then(|| view.catalog().clone());
@@ -451,7 +455,6 @@ impl Workspace {
             // An earlier commit created it, although its outcome may never have been learned.
             schema.set_created(true);
         }
-        schema.set_empty(false);
         Ok(())
     }
 
@@ -462,10 +465,19 @@ impl Workspace {
         if let Some(schema) = self.new_temporary_schema.as_ref().filter(|_| self.writes.steps().iter().any(creates)) {
             schema.set_created(true);
         }
+        self.note_temporaries(true);
+    }
+
+    /// Call this before the write set is proposed too, since its outcome may never be learned.
+    pub(crate) fn note_temporaries(&self, has_committed: bool) {
         if let Some((schema, view)) = self.search_path.temporary.as_ref().zip(self.view.as_ref())
             && self.writes.has_ddl()
+            && view.catalog().namespaces.contains(&schema.name)
         {
-            schema.set_empty(view.catalog().names_in(&schema.name).next().is_none());
+            let is_empty = view.catalog().names_in(&schema.name).next().is_none();
+            if has_committed || !is_empty {
+                schema.set_empty(is_empty);
+            }
         }
     }
 
