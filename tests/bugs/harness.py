@@ -6,6 +6,7 @@ has met an error, and proves nothing.
 """
 
 import contextlib
+import faulthandler
 import importlib
 import itertools
 import json
@@ -164,6 +165,7 @@ def judge(name, report):
     """Runs a case, and adds a line to the report."""
     module, function = name.split(".")
     began = time.monotonic()
+    faulthandler.dump_traceback_later(300)  # If it is ended for hanging, its output says where.
     verdict = verdict_of(getattr(importlib.import_module(module), function))
     with open(report, "a") as file:
         print(json.dumps([time.monotonic() - began, *verdict]), file=file)

@@ -29,10 +29,24 @@ def a_swap_fails_no_other_transaction():
     with Cluster() as cluster:
         db, other = cluster.connect(0), cluster.connect(1)
         for swap in SWAPS:
-            # It comes after the last write, after one that is rolled back, or from the writer itself.
-            for swapper, rest, rows in (other, "", 1), (other, f"ROLLBACK TO s; {WRITE.format(2)}", 1), (db, WRITE.format(2), 2):
+            # It comes after a write that is rolled back, or from the writer itself.
+            for swapper, rest, rows in (other, f"ROLLBACK TO s; {WRITE.format(2)}", 1), (db, WRITE.format(2), 2):
                 other.execute(TABLES)
                 db.execute(f"BEGIN; SAVEPOINT s; {WRITE.format(1)}")
                 swapper.execute(swap)
                 ending = outcome(db, f"{rest}; COMMIT")
                 assert outcome(other, COUNT) == [(rows,)], f"after {swap}, '{rest}' and a commit gave {ending}"
+
+
+@case
+def a_transaction_fails_if_a_name_was_swapped_after_its_last_write():
+    """A-501"""
+    with Cluster() as cluster:
+        db, other = cluster.connect(0), cluster.connect(1)
+        harmless = "ALTER TABLE t RENAME a TO x", "ALTER TABLE t DROP b", "ALTER TABLE u RENAME TO x; ALTER TABLE x RENAME TO u"
+        for change in *SWAPS, *harmless:
+            other.execute(TABLES)
+            db.execute(f"BEGIN; {WRITE.format(1)}")
+            other.execute(change)
+            got = outcome(db, "COMMIT"), outcome(other, COUNT)
+            assert got == (("40001", [(0,)]) if change in SWAPS else ("COMMIT", [(1,)])), f"after {change}, a commit gave {got}"

@@ -83,13 +83,28 @@ def program(name: str, executable: str, folder: Path) -> Suite:
     return suite
 
 
+def with_history(cluster: Suite) -> Suite:
+    """The cluster tests of faults again, with the default history of tables and of queries."""
+    modules = "backups copy_objects ddl_races delta_nodes durability elastic hedging keys log_disks outages restores"
+    modules += " rollup_upkeep rosters stores workers zones"
+    # These count or choose among all tablets, jobs or files, and the history of queries has its own.
+    counting = "delta_nodes_are_added_lost an_open_snapshot_outlasts_the_move sixteen_clients a_check_names_a_damaged_file"
+    command = [*cluster.command, "--test-threads=5", *(f"{module}::" for module in modules.split())]
+    command += [f"--skip={test}" for test in counting.split()]
+    variables = cluster.variables | {"SILT_TESTS_KEEP_HISTORY": "1"}
+    return Suite("silt.with-history", command, cores=4, gigabytes=13, folder=cluster.folder, variables=variables)
+
+
 def programs(messages: str) -> Iterator[Suite]:
     """The test programs among Cargo's messages."""
     for message in map(json.loads, messages.splitlines()):
         if message["reason"] == "compiler-artifact" and message["profile"]["test"] and message["executable"]:
             folder, target = Path(message["manifest_path"]).parent, message["target"]
             kind = {"lib": "unit", "bin": "bin.unit"}.get(target["kind"][0], target["name"])
-            yield program(f"{folder.name}.{kind}", message["executable"], folder)
+            suite = program(f"{folder.name}.{kind}", message["executable"], folder)
+            yield suite
+            if suite.name == "silt.cluster":
+                yield with_history(suite)
 
 
 def build() -> list[Suite]:
