@@ -396,6 +396,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-410: A cascade that only the new primary has is missed](bugs/a-410-cascade-of-the-new-primary.md)
 - [A-411: `SET STATEMENT` hides a logged query's writes](bugs/a-411-query-under-set-statement.md)
 - [A-564: `CREATE TABLE … AS VALUES` hides a function's writes](bugs/a-564-query-of-values.md)
+- [A-620: A server that ends idle transactions is never followed again](bugs/a-620-an-idle-comparison.md)
+- [A-621: Two slow servers hold up every comparison of their node](bugs/a-621-comparisons-hold-each-other-up.md)
+- [A-622: Another shard's new column spoils a comparison](bugs/a-622-a-column-spoils-a-sum.md)
 - [A-412: Another role's partition stops the source if its first writer is older](bugs/a-412-open-writer-and-anothers-partition.md)
 - [A-413: A label that only the new primary has stops the source](bugs/a-413-label-of-the-new-primary.md)
 - [A-414: With two connections, a comparison beside the follower never ends](bugs/a-414-comparison-with-two-connections.md)

@@ -68,6 +68,7 @@ A look takes longer with more tables and partitions, and the delay grows with it
 | Silt is restored under load, and has hidden rows then. | It was run in place and from a backup, for a table and a shard, each in the middle of a copy. Every read was whole. `RESTORE TABLE` of the shard's state got `55000`, and a later `UNDROP` was right. |
 | Copies of over 32 MiB under faults, and cut links. | They [held](resuming-a-copy.md#what-was-run). |
 | `CONNECTION` to another server leaves a slot on the old one. | True, and its notice names what is left. After a failover the old server cannot be reached at all. |
+| The bucket is out for over ten minutes. | It was run for eleven, under a light writer. The source followed throughout, all 633 reads were whole, and nothing was copied. |
 | Full or failing disks under a source, and a query node that is cut off from only some peers. | Not run. A source commits as any client does, and the audit has those faults for clients. |
 
 The random test found a needless copy in the first fix: a new partition's first row was missed because a transaction that had yet to arrive had changed it. The commit now waits for the stream.

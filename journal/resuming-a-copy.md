@@ -28,6 +28,7 @@ The catalog has the position, and for each table the digest of its description a
 |---|---|
 | The random test of sources with a third of the reads cut, 80 rounds of seeds 7200 and 7202 on PostgreSQL | 233 copies went on, and 47,453 reads were right. |
 | The same with seed 7201, on MariaDB | 22 went on, and 9,057 reads were right. |
+| The same for 60 rounds of seed 7305, on MySQL | 6 went on, and 15,137 reads were right. |
 | Three copies of a table of 230 MB, with cuts and kills, under a writer that moves keys. Whole and as a shard on PostgreSQL, as a shard on MariaDB, and whole on MySQL. | 17 went on, 81 reads were whole, and each mirror ended equal. |
 
 The first runs on PostgreSQL missed the usual test's 90 seconds for a round. A task rests for up to ten seconds after each failure, even one that made progress, and the table had dozens of partitions.

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 const MAX_COPY_READERS: usize = 8;
 /// How many shards may be scanned for their rewrites. Each scan is a long query, beside those of users.
 const MAX_REWRITERS: usize = 2;
-/// Likewise, how many tables may be compared with their servers'.
+/// Likewise, how many large mirrors may be scanned for comparisons with their servers.
 const MAX_COMPARERS: usize = 2;
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// How much of their streams all the sources may hold outside their transactions' buffers.

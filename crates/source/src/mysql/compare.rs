@@ -31,7 +31,7 @@ use super::follow::{commit_numbers, known_gtids};
 use super::gtids::GtidSet;
 use super::patch::{MAX_PATCH_BYTES, TablePatch};
 use super::server::{ServerState, executed_text, log_end};
-use super::witness::{FollowedPart, LogProbe};
+use super::witness::{FollowedPart, LogProbe, LogReader};
 use crate::changes::{MirrorRows, SentChange};
 use crate::copy_rows::{RangeReader, fill};
 use crate::row_sum::{RowSum, scan_mirror};
@@ -89,8 +89,11 @@ pub(super) async fn compare(run: &mut SourceRun, server: ServerState, uncompared
 
 impl MirrorComparison<'_> {
     async fn judge(&mut self, place: usize) -> Result<()> {
-        let node = self.run.node.clone();
-        let _turn = node.comparers.acquire().await.map_err(Error::internal)?;
+        // A server or a proxy may end a connection that is idle. So the backlog is read before the snapshot, and the mirror after it.
+        self.read_log(place, None).boxed().await?;
+        if !self.places.contains(&place) {
+            return Ok(());
+        }
         let MirroredTable { origin: table, mirror, .. } = self.run.source.tables[place].clone();
         let mut reader = SnapshotReader::new(self.server.connect(&self.run.address()?).await?).await?;
         let visible = begin(&mut reader, &self.gtids).await?;
@@ -99,28 +102,35 @@ impl MirrorComparison<'_> {
         if !found.obstacles.is_empty() || !has_same_columns(&table, &found.table) {
             return self.give_up(vec![place], "been altered").await;
         }
-        let patch = self.read_log(place, &visible, &end).boxed().await?;
+        let patch = self.read_log(place, Some((&visible, &end))).boxed().await?;
         if !self.places.contains(&place) {
             return Ok(());
         }
 
-        let mut search = self.run.begin().await?;
-        let mirror = table_in(search.workspace(), mirror).await?;
-        let mut rows = MirrorRows::new(self.run, &mirror, &table)?;
-        let mut of_mirror = self.gains.remove(&place).map(|(_, gain)| gain).unwrap_or_default();
-        let scan = scan_mirror(self.run, search.workspace(), &mirror, &table).boxed().await?;
-        of_mirror.add_scan(scan, &mut rows).await?;
-        drop(search);
+        // Another shard may alter the table meanwhile, so all its sums are of rows as one version of it encodes them.
+        self.add_gain(place, &[]).await?;
+        let (mut rows, mut of_mirror) = self.gains.remove(&place).expect("it has just been given a gain");
         match sum_of_server(reader, &table, patch, &mut rows).await {
-            Ok(of_server) if of_server == of_mirror => Ok(()),
-            Err(error) if !is_lasting(&error) => Err(error),
-            // The log is then trusted for none of the others.
-            _ => self.give_up(self.places.clone(), "other rows than its log gave").await,
+            Ok((of_server, is_large)) => {
+                let _turn = if is_large { Some(self.run.node.comparers.acquire().await) } else { None };
+                let mut search = self.run.begin().await?;
+                let mirror = table_in(search.workspace(), mirror).await?;
+                let scan = scan_mirror(self.run, search.workspace(), &mirror, &table).boxed().await?;
+                of_mirror.add_scan(scan, &mut rows).await?;
+                if of_server == of_mirror {
+                    return Ok(());
+                }
+            }
+            Err(error) if !is_lasting(&error) => return Err(error),
+            Err(_) => {}
         }
+        // The log is then trusted for none of the others.
+        self.give_up(self.places.clone(), "other rows than its log gave").await
     }
 
-    /// Reads on to the `end`. Returns the changes to this table that come after the `visible` ones.
-    async fn read_log(&mut self, place: usize, visible: &GtidSet, end: &(String, u64)) -> Result<TablePatch> {
+    /// Reads on to the log's end. A `snapshot` has the transactions that it is sure to see, and a nearer end. The changes to this table
+    /// between those two are returned.
+    async fn read_log(&mut self, place: usize, snapshot: Option<(&GtidSet, &(String, u64))>) -> Result<TablePatch> {
         let source = self.run.source.clone();
         let places = self.places.clone();
         let tables = Vec::from_iter(places.iter().map(|&place| &*source.tables[place].origin));
@@ -129,11 +139,15 @@ impl MirrorComparison<'_> {
         let mut patch = TablePatch::default();
         let mut patch_bytes = 0;
         for is_patching in [false, true] {
-            // What MySQL cannot send yet, no snapshot has.
+            let is_done = |log: &LogReader, gtids: &GtidSet| match snapshot {
+                // What MySQL cannot send yet, no snapshot has.
+                Some((visible, end)) => {
+                    gtids.covers(visible) && (!is_patching || log.has_ended || log.has_reached(end))
+                }
+                None => log.has_ended,
+            };
             while !self.places.is_empty()
-                && let Some(step) = excerpt
-                    .next(|log, gtids| gtids.covers(visible) && (!is_patching || log.has_ended || log.has_reached(end)))
-                    .await?
+                && let Some(step) = excerpt.next(is_done).await?
             {
                 match step {
                     ExcerptStep::Changes { table, .. } if self.followed.has(excerpt.log.event_end) => {
@@ -186,20 +200,23 @@ impl MirrorComparison<'_> {
     }
 }
 
+/// Also returns whether it has more than one batch of rows.
 async fn sum_of_server(
     mut reader: SnapshotReader,
     table: &OriginTable,
     patch: TablePatch,
     rows: &mut MirrorRows,
-) -> Result<RowSum> {
+) -> Result<(RowSum, bool)> {
     let sql = reader.prepare(table, &KeyRange::whole(patch)).await?;
     reader.ask(&sql).await?;
     let mut sum = RowSum::default();
+    let mut is_large = false;
     while !fill(&mut reader, table, rows).await? {
+        is_large = true;
         sum.add(&rows.take_batch())?;
     }
     sum.add(&rows.take_batch())?;
-    reader.finish().await.map(|()| sum)
+    reader.finish().await.map(|()| (sum, is_large))
 }
 
 /// Begins a snapshot that has all the `sent` transactions, and returns those that it is sure to have.
