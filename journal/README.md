@@ -440,6 +440,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [H-45: A moved store is not checked if its last mark is damaged](bugs/h-45-a-damaged-mark-hides-a-move.md)
 - [H-46: `UNDROP` gets `40001` for ever if a key index is damaged](bugs/h-46-a-copy-of-a-damaged-index.md)
 - [H-47: A damaged table keeps each starting query node from serving for two minutes](bugs/h-47-warming-a-damaged-table.md)
+- [A-540: After `UNDROP`, a table no longer shares its `SERIAL` with its `LIKE` copies](bugs/a-540-an-undropped-lender.md)
+- [A-543: A borrowed `SERIAL` starts again at 1 after `UNDROP` or `BEFORE TRUNCATE`](bugs/a-543-a-borrower-starts-again.md)
+- [A-546: Two restores of one backup give the same `SERIAL` values](bugs/a-546-two-restores-skip-alike.md)
+- [A-545: A `TRUNCATE` by `1cfe6aed` is displaced when it is repeated after the upgrade (open)](bugs/a-545-a-truncation-repeated-across-the-upgrade.md)
+- [H-48: Two kinds of copy pass for a backup's author (open)](bugs/h-48-a-copy-passes-for-a-backups-author.md)
+- [A-565: The upgraded cluster is refused after an interrupted backup of `1cfe6aed` (open)](bugs/a-565-an-unnoted-backup-of-the-release.md)
 - [A-350: A lost file that a later fold has replaced is never made again](bugs/a-350-a-replaced-file-is-lost.md)
 - [A-351: Some 500 clones expire the last hour's snapshots](bugs/a-351-clones-expire-snapshots.md)
 - [A-352: Dropping a damaged table frees no checkpoint while an old transaction is open](bugs/a-352-a-pin-needs-a-dropped-table.md)

@@ -10,7 +10,7 @@ Found by an independent test of the upgrade from `1cfe6aed`, by a model. That re
 | A-396 | A compacted topic stopped as over a day behind. | The time up to which all was read became 1970. | It is that of the last record that was read. |
 | A-397 | A column that had become a text stayed a number after a new snapshot. | The last records alone made Silt's type look like a user's choice. | The topic's first records are read too. |
 
-**Tests.** The unit tests of `kafka/shapes.rs` have the first three. The tester's five cases start `1cfe6aed`, so they are not in the suite. Each held once after the fix.
+**Tests.** The unit tests of `kafka/shapes.rs` have the first three. The cases of A-396 and A-397 start from a cluster and a broker that `1cfe6aed` left.
 
 **What remains.** A partition that was quiet for longer than `delete.retention.ms`, and is then compacted during the upgrade, still stops its source.
 If the topic has no record of a column's old type at the upgrade, nothing tells who chose it. The changelog has the step for that.

@@ -184,6 +184,20 @@ def an_old_image_of_a_machine_adds_nothing_to_its_backup():
 
 
 @case
+def a_fresh_image_of_a_machine_drops_none_of_the_originals_snapshots():
+    """H-48"""
+    with Cluster(*SMALL) as cluster, tempfile.TemporaryDirectory() as scratch:
+        place, original = f"{scratch}/place", f"{scratch}/original"
+        cluster.silt("backup", "--to", place)
+        cluster.silt("down")
+        shutil.move(cluster.dir, original)
+        shutil.copytree(original, cluster.dir, ignore=shutil.ignore_patterns("query-*", "delta-*"))
+        cluster.up()
+        back_up(cluster, place, "--keep", 1)
+        assert 1 in numbers(place), "the image has dropped the original's only snapshot"
+
+
+@case
 def a_fresh_copy_with_the_same_store_url_drops_nothing_and_does_not_shut_out_the_original():
     with Cluster(*SMALL, "--store", "emulator", "--calm") as original, tempfile.TemporaryDirectory() as place:
         original.silt("backup", "--to", place)

@@ -16,6 +16,7 @@ from operator_cases import run
 from rival_backups import back_up, numbers
 from unsaved_rows import UNTRUNCATE, check_undo
 
+RELEASED = Path(__file__).parents[1] / "formats/fixtures/data-version-16.tar.gz"
 REWRITE = "ALTER TABLE t ADD u UUID DEFAULT gen_random_uuid()"
 REKEY = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k)"
 insert = "INSERT INTO t VALUES ({})".format
@@ -108,10 +109,41 @@ def a_backup_refuses_a_snapshot_that_an_older_build_took():
             for way in ends, ends[::-1]:
                 threading.Thread(target=relay, args=way, daemon=True).start()
 
-    with upgraded(Path(__file__).parents[1] / "formats/fixtures/data-version-16.tar.gz") as db, tempfile.TemporaryDirectory() as place:
+    with upgraded(RELEASED) as db, tempfile.TemporaryDirectory() as place:
         for (name,) in outcome(db, "SELECT name FROM silt.snapshots WHERE name IS NOT NULL")[1:]:
             db.execute(f'DROP SNAPSHOT "{name}"')
         threading.Thread(target=serve, args=[socket.create_server(("127.0.0.1", 9000)), (db.info.host, db.info.port)], daemon=True).start()
         code, said = finish(start("backup", "--url", "postgresql://silt@127.0.0.1:9000/silt?sslmode=disable", "--to", place))
         left = list(Path(place).iterdir())
         assert code == 1 and "older build" in said and not left, f"the backup left {left}, and says: {said}"
+
+
+@case
+def a_truncation_by_the_release_is_still_undone_after_it_is_repeated():
+    """A-545"""
+    with upgraded(RELEASED) as db:
+        run(db, "TRUNCATE emptied_folded", "RESTORE TABLE emptied_folded BEFORE TRUNCATE")
+        got = outcome(db, "SELECT count(*) FROM emptied_folded")
+        assert got == [(5,)], f"the table has {got} rows"
+
+
+def back_up_after_an_interrupted_one(*options):
+    """`1cfe6aed`'s command was killed as it put its entry in `backup`, and the cluster has forgotten that checkpoint."""
+    cluster = Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB")
+    cluster.options[:2] = "--port", 18000
+    with tarfile.open(Path(__file__).with_name("old-unnoted-backup.tar.gz")) as archive:
+        archive.extractall(cluster.dir)
+    with cluster:
+        endings = [back_up(cluster, f"{cluster.dir}/backup", *given) for given in (options, ())]
+        assert [code for code, _ in endings] == [0, 0], f"the backups ended with {endings}"
+
+
+@case
+def an_upgraded_cluster_goes_on_after_an_interrupted_backup():
+    """A-565"""
+    back_up_after_an_interrupted_one()
+
+
+@case
+def an_upgraded_cluster_goes_on_after_an_interrupted_backup_control():
+    back_up_after_an_interrupted_one("--take-over")

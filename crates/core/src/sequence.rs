@@ -40,6 +40,11 @@ impl Sequence {
         i64::try_from(value).ok().filter(|value| (self.min..=self.max).contains(value))
     }
 
+    /// Whichever of two values it comes to later.
+    pub fn further(&self, one: i128, other: i128) -> i128 {
+        if self.increment > 0 { one.max(other) } else { one.min(other) }
+    }
+
     /// About how many values lie between its limits.
     pub fn span(&self) -> u64 {
         self.max.abs_diff(self.min) / self.increment.unsigned_abs()

@@ -13,6 +13,8 @@ use crate::snapshots::Borrower;
 /// Values that were handed out after the checkpoint may be known outside. So a sequence skips this share of what it has left.
 const SKIPPED_ONE_IN: u64 = 16;
 const MAX_SKIPPED: u64 = 1 << 30;
+/// No restore knows of another from the same backup. So each skips a random part of that share again.
+const MAX_SKIPPED_AT_RANDOM: u64 = 1 << 40;
 
 /// Forgets the history that is not in these manifests, and the names that were only lent to commands of the old cluster.
 pub fn keep_only(history: &mut KeptHistory, whole: &BTreeSet<ObjectName>) {
@@ -52,7 +54,11 @@ pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpo
         ancestors,
         checkpoint: Some(checkpoint),
         members: replicas.collect(),
-        tables: catalog.tables.values().map(|table| (table.id, Arc::new(with_values_skipped(table)))).collect(),
+        tables: catalog
+            .tables
+            .values()
+            .map(|table| (table.id, Arc::new(with_values_skipped(table, epoch.0))))
+            .collect(),
         pins,
         open_checkpoint,
         line,
@@ -64,11 +70,12 @@ pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpo
     };
 }
 
-fn with_values_skipped(table: &Table) -> Table {
+fn with_values_skipped(table: &Table, random: u64) -> Table {
     let mut reserved = table.reserved.clone();
     for sequence in table.schema.columns.iter().filter_map(Column::sequence) {
         let count = reserved.entry(sequence.id).or_default();
-        *count = count.saturating_add((sequence.values_after(*count) / SKIPPED_ONE_IN).min(MAX_SKIPPED));
+        let share = sequence.values_after(*count) / SKIPPED_ONE_IN;
+        *count = count.saturating_add(share.min(MAX_SKIPPED) + random % share.clamp(1, MAX_SKIPPED_AT_RANDOM));
     }
     Table { reserved, ..table.clone() }
 }

@@ -3,14 +3,15 @@
 //! Neither statement waits for the store. The replicas keep the rows that the table had in the delta, and the next checkpoint saves
 //! all the tables that have departed since the last in one manifest of their own.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Annotations, COPIES_SCHEMA, Catalog, Checkpoint, Relation, Table, Tablet};
+use super::{Annotations, COPIES_SCHEMA, Catalog, Checkpoint, ColumnNumbering, Relation, Table, Tablet};
 use crate::access::{Acl, RoleId};
 use crate::names::SYSTEM_SCHEMAS;
-use crate::{Lsn, RelationName, TableId, UnixMillis};
+use crate::{ColumnId, Lsn, RelationName, TableId, UnixMillis};
 
 /// Only the last of each is kept, so a tool that drops the same names in every run adds nothing to the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +34,9 @@ pub struct DepartedTable {
     pub is_undropped: bool,
     /// It follows `REASSIGN OWNED`, as the owner in its manifest does not.
     pub owner: RoleId,
+    /// Of its columns that name a lender, which its manifest lacks. It moves on if that lender loses its sequence.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub borrowed: BTreeMap<ColumnId, ColumnNumbering>,
     pub rows: DepartedRows,
     /// The steady time of the first checkpoint after it, once that has finished.
     pub passed: Option<UnixMillis>,
@@ -103,8 +107,9 @@ impl Catalog {
         let annotations = self.annotations.get(&table.name).cloned();
         let owner = acl.owner;
         let identity = table.lineage.identity;
+        let borrowed = self.borrowed_by(&table);
         let rows = DepartedRows::Unsaved(Arc::new(UnsavedTable { table, tablets, acl, annotations }));
-        DepartedTable { at, table: id, stand_in, identity, is_undropped: false, owner, rows, passed: None }
+        DepartedTable { at, table: id, stand_in, identity, is_undropped: false, owner, borrowed, rows, passed: None }
     }
 
     /// A catalog that has only the unsaved among these tables, each with its stand-in for an id and for a name.

@@ -29,6 +29,8 @@ pub struct TableLineage {
     columns: BTreeMap<ColumnId, (TableId, ColumnId)>,
     /// The [families](Table::family) that it was of before it was restored from another.
     former_families: BTreeSet<TableId>,
+    /// The ids that it had before each `UNDROP`, by which others may name it as their [lender](Catalog::lender_of).
+    pub(super) dropped_as: BTreeSet<TableId>,
 }
 
 impl TableLineage {
@@ -39,7 +41,13 @@ impl TableLineage {
             identity: Some(old.identity()),
             columns: columns.iter().filter_map(continued).collect(),
             former_families: old.lineage.former_families.clone(),
+            dropped_as: BTreeSet::new(),
         }
+    }
+
+    pub fn after_undrop(dropped: &Table) -> Self {
+        let dropped_as = dropped.lineage.dropped_as.iter().copied().chain([dropped.id]).collect();
+        Self { dropped_as, ..Self::after(dropped, &dropped.schema.columns) }
     }
 }
 

@@ -54,6 +54,7 @@ pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
 pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::shard::{RewriteStage, ShardRewrite};
+pub use self::shared_sequences::ColumnNumbering;
 pub use self::source::{
     DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginKeyVersion, OriginPartition,
     OriginTable, PartialCopy, PartialTable, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use silt_core::access::{Acl, Object, Privileges, RoleId, denied};
 use silt_core::catalog::{
-    Catalog, Checkpoint, DepartedRows, DepartedTable, Departure, KeptCheckpoint, Table, TableLineage,
+    Catalog, Checkpoint, ColumnNumbering, DepartedRows, DepartedTable, Departure, KeptCheckpoint, Table, TableLineage,
 };
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
@@ -130,11 +130,20 @@ struct CopyOrigin {
     checkpoint: Checkpoint,
     manifest: Manifest,
     held: Option<HeldSnapshot>,
+    /// The table that it is read for, if the manifest is of departed tables.
+    departed: Option<Arc<DepartedTable>>,
 }
 
 impl CopyOrigin {
     fn catalog(&self) -> &Catalog {
         &self.manifest.state.catalog
+    }
+
+    fn numbering_of(&self, table: &Table, column: &Column) -> Option<ColumnNumbering> {
+        match &self.departed {
+            Some(departed) => departed.borrowed.get(&column.id).copied().or(table.own_numbering(column)),
+            None => self.catalog().numbering_of(table, column),
+        }
     }
 }
 
@@ -194,7 +203,7 @@ impl PastStatement<'_> {
         let past = Past::new(role, origin.catalog(), origin.manifest.version, self.now.clone());
         self.authorize_read(&past, &table).await?;
         let table = past.visible_part(&table)?;
-        self.create(&name, origin.catalog(), &table, false).await?;
+        self.create(&name, &origin, &table, false).await?;
         self.adopt(origin, &table, name, AdoptionKind::Clone, None).await.map(|()| notice)
     }
 
@@ -244,18 +253,27 @@ impl PastStatement<'_> {
             let hint = "A clone lacks the writes since its snapshot. If columns or constraints were only added, drop them and try again.";
             return Err(advise_cloning(Error::invalid(SqlState::OUT_OF_SEQUENCE, message)).with_hint(hint));
         }
-        // A numbering that was restarted meanwhile would run into the rows that come back.
         for (column, old) in present.schema.columns.iter().zip(&table.schema.columns) {
-            let Some((sequence, reached)) = column.sequence().zip(next_value(&table, old)) else { continue };
-            let is_ahead_of = |value: i128| (reached - value) * i128::from(sequence.increment.signum()) > 0;
-            if now.owns_sequence(column) && !table.schema.has_sequence(sequence.id) && is_ahead_of(sequence.first) {
-                let first = next_value(present, column).filter(|&next| !is_ahead_of(next)).unwrap_or(reached);
-                // Rows that are added from now on would have values that the new numbering gives again.
-                self.workspace.read_whole_table(present.id).await?;
-                self.workspace.push_ddl(identity::renumber(self.workspace, present, column, first)).await?;
+            let (owner, numbered) = now.lender_of(column).unwrap_or((present, column));
+            if let Some(then) = origin.numbering_of(&table, old)
+                && now.access.check_owner(role, &Object::Relation(owner.name.clone())).is_ok()
+            {
+                self.undo_restart(owner, numbered, then).await?;
             }
         }
         self.adopt(origin, &table, name.clone(), AdoptionKind::Restore, None).await.map(|()| notice)
+    }
+
+    /// A numbering that was restarted meanwhile would run into the rows that come back.
+    async fn undo_restart(&mut self, table: &Table, column: &Column, then: ColumnNumbering) -> Result<()> {
+        let Some((sequence, now)) = column.sequence().zip(table.own_numbering(column)) else { return Ok(()) };
+        if now.sequence != then.sequence && sequence.further(sequence.first, then.next) != sequence.first {
+            // Rows that are added from now on would have values that the new numbering gives again.
+            self.workspace.read_whole_table(table.id).await?;
+            let first = sequence.further(now.next, then.next);
+            self.workspace.push_ddl(identity::renumber(self.workspace, table, column, first)).await?;
+        }
+        Ok(())
     }
 
     /// The table whose rows are to replace those of `name`, which is what `written` means today.
@@ -298,7 +316,7 @@ impl PastStatement<'_> {
             (AdoptionKind::Clone, Some("it has been undropped before"))
         } else {
             self.judged_at = Some(self.seen);
-            let lineage = Arc::new(TableLineage::after(&dropped, &table.schema.columns));
+            let lineage = Arc::new(TableLineage::after_undrop(&dropped));
             // A `REVOKE` from all tables could not reach this one.
             let doubt = self.now.access.has_revoked_since(departed.at);
             let doubt = doubt.then_some("privileges have been revoked since it was dropped");
@@ -307,7 +325,7 @@ impl PastStatement<'_> {
         let notice = doubt.filter(|_| !acl.grants.is_empty());
         let notice = notice.map(|why| format!("\"{name}\" has none of its grants, because {why}"));
         acl.grants.retain(|_, _| doubt.is_none());
-        self.create(&name, origin.catalog(), &table, true).await?;
+        self.create(&name, &origin, &table, true).await?;
         self.adopt(origin, &table, name, kind, Some(acl)).await.map(|()| notice)
     }
 
@@ -348,7 +366,7 @@ impl PastStatement<'_> {
     async fn read(&self, checkpoint: Checkpoint, held: Option<HeldSnapshot>) -> Result<CopyOrigin> {
         let context = &self.loader.context;
         let manifest = Manifest::read_as_history(&context.store, &context.host.cores, &checkpoint).await?;
-        Ok(CopyOrigin { checkpoint, manifest, held })
+        Ok(CopyOrigin { checkpoint, manifest, held, departed: None })
     }
 
     async fn origin_as_of(&self, text: &str) -> Result<(CopyOrigin, String)> {
@@ -380,7 +398,10 @@ impl PastStatement<'_> {
             } else if departed.is_undropped && !catalog.access.is_superuser(self.role) {
                 return Err(denied(format!("permission denied to undrop {name} a second time: this needs SUPERUSER")));
             } else if let Some(saved) = departed.saved() {
-                return Ok((self.read(saved.clone(), None).await?, departed));
+                return Ok((
+                    CopyOrigin { departed: Some(departed.clone()), ..self.read(saved.clone(), None).await? },
+                    departed,
+                ));
             } else if departed.unsaved().is_none() {
                 return Err(lost(&catalog, &departed, name));
             }
@@ -394,21 +415,16 @@ impl PastStatement<'_> {
         Ddl::CreateTable { name: name.clone(), schema, tablets: None, if_not_exists: false, alias, is_from_the_past }
     }
 
-    /// Creates an empty table like one of `then`. Each column's numbering goes on from where it was.
-    async fn create(&mut self, name: &RelationName, then: &Catalog, table: &Table, keeps_names: bool) -> Result<()> {
+    /// Creates an empty table like one of the origin's. Each column's numbering goes on from where it was. A clone shares no sequence.
+    async fn create(&mut self, name: &RelationName, origin: &CopyOrigin, table: &Table, is_undrop: bool) -> Result<()> {
         let mut schema = Schema::clone(&table.schema);
         for column in &mut schema.columns {
-            column.sequence_name.take_if(|_| !keeps_names);
-            let lent = then.lender_of(column).and_then(|(lender, lent)| next_value(lender, lent));
-            if let Some((&old, next)) = column.sequence().zip(lent.or(next_value(table, column))) {
+            column.sequence_name.take_if(|_| !is_undrop);
+            if let Some((&old, then)) = column.sequence().zip(origin.numbering_of(table, column)) {
                 let id = SequenceId(self.loader.context.host.random.next_u64());
-                let first = next.clamp(i128::from(old.min) - 1, i128::from(old.max) + 1);
-                column.default = ColumnDefault::Sequence(Sequence {
-                    id,
-                    first,
-                    lender: old.lender.filter(|_| lent.is_none()),
-                    ..old
-                });
+                let first = then.next.clamp(i128::from(old.min) - 1, i128::from(old.max) + 1);
+                column.default =
+                    ColumnDefault::Sequence(Sequence { id, first, lender: old.lender.filter(|_| is_undrop), ..old });
             }
         }
         sequence_names::choose_for(&self.now, &Table { name: name.clone(), ..table.clone() }, &mut schema);
@@ -438,14 +454,6 @@ impl PastStatement<'_> {
         self.workspace.writes_mut().hold_for_adoption(adopter, files, Box::new((load, origin.held)));
         Ok(())
     }
-}
-
-/// The first value that no node has reserved.
-fn next_value(table: &Table, column: &Column) -> Option<i128> {
-    let sequence = column.sequence()?;
-    let reserved = table.reserved.get(&sequence.id).copied().unwrap_or(0);
-    let past_the_end = if sequence.increment > 0 { i128::from(sequence.max) + 1 } else { i128::from(sequence.min) - 1 };
-    Some(sequence.value(reserved).map_or(past_the_end, i128::from))
 }
 
 /// Whether every row of a table with the `old` schema is a valid one of the `new`, and means the same.

@@ -1,0 +1,86 @@
+"""No `SERIAL` value is given twice after an undo or a restore."""
+
+import tempfile
+
+from harness import Cluster, case, outcome
+from operator_cases import SMALL, Restored, run
+
+add = "INSERT INTO {} (v) VALUES ('{}')".format
+
+
+def check_staging(*steps):
+    """Each row that the steps add to `t` or to its staging table must end in `t`."""
+    with Cluster(*SMALL) as cluster:
+        db, steps = cluster.connect(), [add("t", "old"), *steps, add("t", "direct"), add("staging", "staged")]
+        run(db, "CREATE TABLE t (id SERIAL PRIMARY KEY, v TEXT)", "CREATE TABLE staging (LIKE t INCLUDING ALL)")
+        fills = [f"INSERT INTO {name} (v) SELECT NULL FROM generate_series(1, 500)" for name in ("t", "staging")]
+        for step in *steps, *fills, "INSERT INTO t SELECT * FROM staging":
+            said = outcome(db, step)
+            assert said[0].isalpha(), f"{step} gave {said}"
+        [(rows,)], expected = outcome(db, "SELECT count(*) FROM t"), 1000 + "".join(steps).count("VALUES")
+        assert rows == expected, f"staged keys have replaced {expected - rows} rows"
+
+
+@case
+def a_staged_key_replaces_no_row_of_an_undropped_table():
+    """A-540"""
+    check_staging(*["DROP TABLE t", add("staging", "meanwhile"), f"UNDROP TABLE t; {add('staging', 'at once')}", add("t", "after")] * 2)
+
+
+@case
+def a_staged_key_replaces_no_row_if_the_lender_is_undropped_first():
+    drops = "DROP TABLE t", add("staging", "meanwhile"), "DROP TABLE staging"
+    check_staging(*drops, "UNDROP TABLE t", add("t", "alone"), "UNDROP TABLE staging", *drops, "UNDROP TABLE t; UNDROP TABLE staging")
+
+
+@case
+def a_staged_key_replaces_no_row_if_the_borrower_is_undropped_first():
+    newer = "CREATE TABLE newer (LIKE staging INCLUDING ALL)", add("newer", "meanwhile"), "UNDROP TABLE t", add("newer", "after")
+    check_staging("DROP TABLE staging", add("t", "alone"), "DROP TABLE t", "UNDROP TABLE staging", *newer, "INSERT INTO t SELECT * FROM newer")
+
+
+@case
+def a_staged_key_replaces_no_row_control():
+    check_staging()
+
+
+def check_numbering(definition, *steps):
+    with Cluster(*SMALL) as cluster:
+        db = cluster.connect()
+        run(db, "CREATE TABLE old (id SERIAL, v TEXT)", f"CREATE TABLE t ({definition})", add("t", "a"), *steps, add("t", "b"))
+        rows = outcome(db, "SELECT * FROM t ORDER BY v")
+        assert len({id for id, _ in rows}) == 2, f"a SERIAL value was given twice: {rows}"
+
+
+UNTRUNCATE = "TRUNCATE old, t RESTART IDENTITY", "RESTORE TABLE t BEFORE TRUNCATE"
+UNDROP = "DROP TABLE t", "CREATE SNAPSHOT later", "DROP TABLE old", "UNDROP TABLE t"
+
+
+@case
+def a_restored_borrower_gives_no_value_twice():
+    """A-543"""
+    check_numbering("LIKE old INCLUDING ALL", *UNTRUNCATE)
+
+
+@case
+def an_undropped_borrower_gives_no_value_twice():
+    check_numbering("LIKE old INCLUDING ALL", *UNDROP)
+
+
+@case
+def a_borrower_gives_no_value_twice_control():
+    check_numbering("id SERIAL, v TEXT", *UNTRUNCATE, *UNDROP)
+
+
+@case
+def a_second_restore_of_a_backup_gives_other_values_than_the_first():
+    """A-546"""
+    with tempfile.TemporaryDirectory() as place:
+        with Cluster(*SMALL) as cluster:
+            cluster.connect().execute("CREATE TABLE t (id SERIAL PRIMARY KEY)")
+            cluster.silt("backup", "--to", place)
+        given = []
+        for _ in range(2):
+            with Restored("--from", place) as cluster:
+                given += outcome(cluster.connect(), "INSERT INTO t DEFAULT VALUES RETURNING id")
+        assert len(set(given)) == 2 and min(given) >= (1 << 27,), f"the two clusters gave {given}"
