@@ -213,3 +213,54 @@ def a_query_node_does_not_wait_to_warm_a_damaged_table():
         cluster.up()
         assert settled(cluster.connect(), KEYS) == "XX001"
         assert "in time" not in Path(cluster.dir, "query-1/node.log").read_text(), "the node served nothing until its warming timed out"
+
+
+def check_restores(db, name):
+    """A-640"""
+    got = [settled(db, it) for it in ("DELETE FROM t", f"RESTORE TABLE t AS OF '{name}'", KEYS)]
+    assert got[2] == [(1,), (2,)], f"restoring it gave {got}"
+
+
+def snapshot_after_losing(harm):
+    with cluster_with() as (cluster, db):
+        run(db, TABLE, "INSERT INTO t VALUES (1), (2)", "CHECKPOINT")
+        restart_delta_nodes(cluster, lambda: [harm(path) for path in objects(cluster)])
+        db.execute("CREATE SNAPSHOT after")
+        check_restores(db, "after")
+
+
+@case
+def a_snapshot_that_has_made_lost_files_again_can_be_restored():
+    snapshot_after_losing(os.remove)
+
+
+@case
+def a_snapshot_that_has_made_lost_files_again_can_be_restored_control():
+    snapshot_after_losing(lambda _: None)
+
+
+def damage_write_and_mend(cluster, db):
+    run(db, TABLE, "INSERT INTO t VALUES (1)", "CHECKPOINT", "CREATE SNAPSHOT s")
+    [index] = objects(cluster, "*.index")
+    damage(cluster, db, [index])
+    db.execute("INSERT INTO t VALUES (2)")
+    time.sleep(20)
+    flip_a_bit(index)
+
+
+@case
+def a_snapshot_from_after_the_object_is_back_can_be_restored():
+    with cluster_with() as (cluster, db):
+        damage_write_and_mend(cluster, db)
+        time.sleep(2)
+        db.execute("CREATE SNAPSHOT after")
+        check_restores(db, "after")
+
+
+@case
+def a_quiet_cluster_saves_a_mended_table():
+    with Cluster(*SMALL, "--set", "fold.checkpoint_interval=2s") as cluster:
+        damage_write_and_mend(cluster, db := cluster.connect())
+        assert settled(db, KEYS) == [(1,), (2,)]
+        is_saved = lambda: outcome(db, f"RESTORE TABLE t AS OF '{db.execute('SELECT now()::text').fetchone()[0]}'") == "RESTORE TABLE"
+        assert happens(is_saved, 60), "the last snapshot still has the table as damaged"

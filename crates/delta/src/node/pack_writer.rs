@@ -13,7 +13,7 @@ use silt_core::object::Publisher;
 use silt_core::{Error, Extent, Lsn, ObjectName, Result, TabletId};
 use silt_store::Store;
 
-use super::{DeltaState, Mailbox};
+use super::{DeltaState, Mailbox, damage};
 use crate::checkpoint::pack::{FORMAT, Pack, SpanContents};
 use crate::checkpoint::spans::{self, PackSpan};
 use crate::checkpoint::{Manifest, StoredTablet};
@@ -42,7 +42,7 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
     let rehydrated = if is_pin && ask.may_replay { node.rehydrate(checkpoint_lsn, true, &tablets).await } else { None };
     let mut mailboxes = match rehydrated {
         Some(mailboxes) => mailboxes,
-        None => node.reach(checkpoint_lsn, tablets).await?,
+        None => reach_mended(&node, checkpoint_lsn, tablets).await?,
     };
     if ask.questions.iter().any(|(_, pack)| pack.has_departed) {
         let tablets = ask.questions.iter().map(|(tablet, _)| *tablet);
@@ -95,6 +95,15 @@ async fn or_replayed(
     let replayed = node.departures.recover(lacking).await;
     let instead = |id, error| replayed.as_ref().map_err(Error::clone)?.get(&id).cloned().unwrap_or(Err(error));
     held.into_iter().map(|(id, mailbox)| mailbox.or_else(|error| instead(id, error))).collect()
+}
+
+/// First tries again to rebuild the tablets that are set aside, so that none is carried for damage that has been mended.
+async fn reach_mended(node: &DeltaState, at: Lsn, tablets: Vec<TabletId>) -> Result<Vec<Result<Arc<Mailbox>>>> {
+    let damaged = node.served.borrow().damaged.clone();
+    damage::try_again(node, &tablets).await;
+    let mailboxes = node.reach(at, tablets.clone()).await?.into_iter().zip(tablets);
+    // One that fails late in its replay is not yet set aside again, and every request would find it so.
+    Ok(mailboxes.map(|(mailbox, id)| mailbox.map_err(|error| damaged.get(&id).cloned().unwrap_or(error))).collect())
 }
 
 fn plan(

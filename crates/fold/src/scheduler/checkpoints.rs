@@ -41,10 +41,13 @@ pub(super) async fn run(context: &Context, housekeeping: &Housekeeping, loads: &
     let (mut last_checkpoint, mut failures, mut timeouts) = (Instant::now(), 0, 0);
     let afresh = || UnsavedRows { departed: DepartedSaver::default(), lost: LostObjects::new(loads) };
     let mut unsaved = afresh();
+    let mut has_saved_log = false;
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
-        match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts, &mut unsaved).await {
+        match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts, &mut has_saved_log, &mut unsaved)
+            .await
+        {
             Ok(true) => (last_checkpoint, failures, timeouts, unsaved) = (started, 0, 0, afresh()),
             Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
@@ -62,13 +65,16 @@ async fn checkpoint_if_due(
     housekeeping: &Housekeeping,
     last_checkpoint: Instant,
     timeouts: &mut u32,
+    has_saved_log: &mut bool,
     UnsavedRows { departed, lost }: &mut UnsavedRows,
 ) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.lsn < lsn);
-    let is_due = last_checkpoint.elapsed() >= settings.checkpoint_interval
-        && (lacks(reports.last_change) || !catalog.backlogged.is_empty());
+    // Nothing in the log shows that a damaged table has been mended.
+    let awaits_mending = *has_saved_log || !catalog.backlogged.is_empty();
+    let is_due =
+        last_checkpoint.elapsed() >= settings.checkpoint_interval && (lacks(reports.last_change) || awaits_mending);
     let is_pin_costly = reports.delta_pressure >= settings.pressure_ratio
         && catalog.oldest_unsaved_pin().is_some_and(|at| at <= catalog.horizon);
     let is_departed_costly = reports.delta_pressure >= settings.pressure_ratio
@@ -145,6 +151,7 @@ async fn checkpoint_if_due(
     // A rebuild may have begun meanwhile, from the last checkpoint.
     wait_for_replicas(context, checkpoint_lsn).await?;
     housekeeping.note(fence.finish_checkpoint(checkpoint).await?);
+    *has_saved_log = carried.log_bytes() > 0;
     lost.loads.forget_closed_in(&state.catalog);
     Ok(true)
 }
