@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Annotations, COPIES_SCHEMA, Catalog, Checkpoint, ColumnNumbering, Relation, Table, Tablet};
+use super::{Annotations, COPIES_SCHEMA, Catalog, Checkpoint, Relation, Table, Tablet};
 use crate::access::{Acl, RoleId};
 use crate::names::SYSTEM_SCHEMAS;
-use crate::{ColumnId, Lsn, RelationName, TableId, UnixMillis};
+use crate::{ColumnId, Lsn, RelationName, SequenceId, TableId, UnixMillis};
 
 /// Only the last of each is kept, so a tool that drops the same names in every run adds nothing to the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +50,16 @@ pub enum DepartedRows {
     Lost,
     /// With the reason, for whoever asks for them.
     GivenUp(String),
+}
+
+/// How far the values of a column had come.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnNumbering {
+    /// The sequence that gave them, which may be its lender's.
+    pub sequence: SequenceId,
+    /// The first value that no node had reserved.
+    pub next: i128,
+    pub(super) lender: Option<(TableId, ColumnId)>,
 }
 
 /// All that the catalog had of a table.

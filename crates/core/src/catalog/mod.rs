@@ -37,7 +37,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::auto_rollup::{AutoRollup, AutoRollupEdit, AutoRollups, RollupLease};
 pub use self::cluster_task::{ClusterTask, ClusterTaskEdit, ClusterTasks, TaskClaim};
-pub use self::departed::{DepartedRows, DepartedTable, Departure, UnsavedTable};
+pub use self::departed::{ColumnNumbering, DepartedRows, DepartedTable, Departure, UnsavedTable};
 pub use self::dropped::DroppedObjects;
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, File, KeyIndex};
@@ -54,7 +54,6 @@ pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
 pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::shard::{RewriteStage, ShardRewrite};
-pub use self::shared_sequences::ColumnNumbering;
 pub use self::source::{
     DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginKeyVersion, OriginPartition,
     OriginTable, PartialCopy, PartialTable, SourceEdit, SourceKind, SourceOptions, SourceServer, SourceSlot,

@@ -8,20 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use super::{Catalog, Table, TableLineage};
+use super::{Catalog, ColumnNumbering, Table, TableLineage};
 use crate::{Column, ColumnDefault, ColumnId, Schema, Sequence, SequenceId, TableId};
-
-/// How far the values of a column had come.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ColumnNumbering {
-    /// The sequence that gave them, which may be its lender's.
-    pub sequence: SequenceId,
-    /// The first value that no node had reserved.
-    pub next: i128,
-    lender: Option<(TableId, ColumnId)>,
-}
 
 impl Catalog {
     /// The column whose sequence gives this one's values, unless that is its own.
