@@ -13,11 +13,12 @@ What is promised is that the options mean what they do in libpq, and that a plai
 |---|---|---|---|
 | PostgreSQL's plain password | libpq sends it to anyone. | Nobody can ask a user of SCRAM for it, at no cost to that user. One of LDAP opens other doors too. | Verified, by `sslrootcert` or else by the system's authorities and the host's name. |
 | [Kafka's `PLAIN`](c-32-plain-password-to-kafka.md) | With TLS, it checks by the system's authorities. | The same check breaks no URL of a broker with a public certificate. | The same. |
-| `caching_sha2_password`, with TLS | `mysql` sends it, and checks nothing. | Every default set-up breaks, since its certificate is self-made. Whoever could take the password could relay the login anyway. | Sent. `sslrootcert` checks the server, as it always did. |
-| The same, with no TLS | `mysql` refuses, unless told otherwise. | Only a server whose TLS was turned off is affected. | Refused, unless the URL has `sslmode=disable` or a loopback address. |
+| `caching_sha2_password`, with TLS | `mysql` sends it, and checks nothing. | No impostor gets it under default settings. A default set-up needs an option, since its certificate is self-made. | The same, unless the URL has an `sslmode` and no `sslrootcert`, or a loopback address. |
+| The same, with no TLS | `mysql` refuses, unless told otherwise. | Only a server whose TLS was turned off is affected. | Refused, with the same exceptions. |
 
-So with no `sslrootcert`, an impostor with any certificate can still get MySQL's password, as it can from `mysql`. Pinning the first certificate would stop that, and would also stop every source at a failover. It was not built.
+A narrower fix was tried in e4c6f47a: MySQL's password went over any TLS, as from `mysql`. A review by a model rejected it. With a default URL an impostor with any certificate got the password, which is this very bug.
+MySQL asks for it only after a restart, so `CREATE SOURCE` refuses a login that works only until then. Pinning the first certificate would stop every source at a failover, and was not built.
 
-**Test.** `each_sslmode_lets_in_what_libpq_does`, `a_plain_password_goes_to_a_server_that_the_system_trusts` and `mysqls_whole_password_needs_tls_unless_that_is_disabled`.
+**Test.** `each_sslmode_lets_in_what_libpq_does`, `a_plain_password_goes_to_a_server_that_the_system_trusts` and `mysqls_whole_password_goes_only_to_a_verified_server`.
 
-**Cost.** A source waits for a new URL if it sends a plain password to a server with a private authority, or MySQL's to one with no TLS.
+**Cost.** A source waits for a new URL if it sends a plain password to a server with a private authority, or MySQL's to an unverified one with no `sslmode`.

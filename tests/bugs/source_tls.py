@@ -5,9 +5,11 @@ import os
 import pathlib
 import shutil
 import socket
+import ssl
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import psycopg
 
@@ -70,39 +72,56 @@ def each_sslmode_lets_in_what_libpq_does():
 
 
 @case
-def mysqls_whole_password_needs_tls_unless_that_is_disabled():
+def mysqls_whole_password_goes_only_to_a_verified_server():
     """C-32: the address is the case's own, in its namespace. MariaDB never asks for the whole password, so a mock does."""
     host = "192.0.2.1"
     subprocess.run(["ip", "address", "add", f"{host}/32", "dev", "lo"], check=True)
     url = URL.replace("127.0.0.1", host)
 
-    def ask_for_the_password(listener):
-        with listener.accept()[0] as peer, peer.makefile("rb") as incoming:
-
-            def exchange(sequence, body):
+    def ask_for_the_password(listener, certs):
+        def exchange(sequence, body):
+            if body:
                 peer.sendall(len(body).to_bytes(3, "little") + bytes([sequence]) + body)
-                return incoming.read(int.from_bytes(incoming.read(4)[:3], "little"))
+            take = lambda count: b"".join(peer.recv(1) for _ in range(count))
+            return take(int.from_bytes(take(4)[:3], "little"))
 
-            exchange(0, b"\x0a9.0.0\0" + bytes(31) + b"123456789012\0")
-            return exchange(2, b"\x01\x04")
+        with ExitStack() as stack:
+            peer = stack.enter_context(listener.accept()[0])
+            exchange(0, b"\x0a9.0.0\0" + bytes(14) + bytes([8 if certs else 0]) + bytes(16) + b"123456789012\0")
+            if certs:
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+                context.load_cert_chain(f"{certs}/node/node.crt", f"{certs}/node/node.key")
+                peer = stack.enter_context(context.wrap_socket(peer, server_side=True))
+                exchange(0, None)
+            return exchange(3 if certs else 2, b"\x01\x04")
 
+    known, unknown = tempfile.mkdtemp(), tempfile.mkdtemp()
+    for certs in known, unknown:
+        subprocess.run([SILT, "certs", "--dir", certs, "--hosts", host], check=True, capture_output=True)
+    os.environ["SSL_CERT_FILE"] = f"{known}/ca.crt"
+    nothing, request_for_key, whole = b"", b"\x02", PASSWORD.encode() + b"\0"
     with Cluster() as cluster:
         client = cluster.connect()
         with socket.create_server((host, 3306)) as listener, ThreadPoolExecutor() as pool:
             listener.settimeout(60)
-            answer = pool.submit(ask_for_the_password, listener)
-            said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
-            assert answer.result() == b"" and "sslrootcert" in said and PASSWORD not in said, said
-            answer = pool.submit(ask_for_the_password, listener)
-            said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}?sslmode=disable' FOR ALL TABLES")
-            assert answer.result() == b"\x02", f"it has not asked for the server's key: {said}"
+            for certs, options, expected in (
+                (unknown, "", nothing),
+                (None, "", nothing),
+                (None, f"?sslmode=prefer&sslrootcert={unknown}/ca.crt", nothing),
+                (None, "?sslmode=disable", request_for_key),
+                (unknown, "?sslmode=require", whole),
+                (known, "", whole),
+            ):
+                answer = pool.submit(ask_for_the_password, listener, certs)
+                said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}{options}' FOR ALL TABLES")
+                assert answer.result() == expected and PASSWORD not in said, (certs, options, answer.result(), said)
+                assert expected or ("sslrootcert" in said and "sslmode=require" in said), said
         if not MYSQLD:
             return
         with RestorableMysql(f"--bind-address={host}") as origin:
             origin.ask("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-            said = refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
-            assert not said, said
-            client.execute(f"ALTER SOURCE s CONNECTION '{url}?sslmode=verify-ca&sslrootcert={origin.dir}/data/ca.pem'")
+            assert "sslrootcert" in refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
+            client.execute(f"CREATE SOURCE s FROM MYSQL '{url}?sslmode=verify-ca&sslrootcert={origin.dir}/data/ca.pem' FOR ALL TABLES")
             origin.expect_mirror(client, "t")
             origin.restart("--tls-version=")
             client.execute(f"ALTER SOURCE s CONNECTION '{url}?sslmode=disable'")

@@ -76,6 +76,7 @@ pub(crate) async fn mend(
     goal: u64,
 ) -> Result<Vec<usize>> {
     let [sender] = stream.query_one("SELECT pg_backend_pid()").await?;
+    let end_sender = format!("SELECT pg_terminate_backend({}, 5000)", number::<u32>(&sender)?);
     let PartialCopy { slot, position, .. } = &notes.partial;
     run.slots().stream(&mut stream, &slot.name, *position).await?;
     // Only now is the slot held, so that nobody else can move it.
@@ -93,11 +94,15 @@ pub(crate) async fn mend(
     };
     let spoiled = match changes.mend_all(run, &mut notes, &mut stream, reader).boxed().await {
         // A new start may well not meet it, as when the row that Silt cannot hold is gone.
-        Err(error) if is_lasting(&error) => tables.iter().map(|table| table.place).collect(),
+        Err(error) if is_lasting(&error) || stream.has_lasting_error || reader.has_lasting_error => {
+            // The reader may be of no more use. The sender then ends with its connection.
+            reader.execute(&end_sender).await.ok();
+            return Ok(tables.iter().map(|table| table.place).collect());
+        }
         outcome => Vec::from_iter(outcome?),
     };
     // The other tables are about to be followed by the same slot.
-    reader.execute(&format!("SELECT pg_terminate_backend({}, 5000)", number::<u32>(&sender)?)).await?;
+    reader.execute(&end_sender).await?;
     Ok(spoiled)
 }
 

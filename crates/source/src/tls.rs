@@ -88,6 +88,11 @@ impl TlsOptions {
         self.trusts_system || self.authorities.is_some()
     }
 
+    /// Whether the URL itself, and no default, has chosen not to check who answers.
+    pub fn accepts_any_server(&self) -> bool {
+        self.mode.is_some_and(|mode| mode == TlsMode::Disable || !self.verifies_server())
+    }
+
     pub fn mode(&self) -> TlsMode {
         self.mode.unwrap_or(if self.trusts_system { TlsMode::VerifyFull } else { TlsMode::Prefer })
     }

@@ -14,7 +14,7 @@ use crate::address::OriginAddress;
 use crate::socket::{CONNECT_TIMEOUT, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
 use crate::tls::TlsMode;
 
-pub(super) const UNENCRYPTED: &str = "the whole password is sent only over TLS: turn that on and give the URL sslrootcert, or on a network that you trust give it sslmode=disable";
+pub(super) const UNTRUSTED: &str = "the whole password is sent only to a verified server: give the URL sslmode=verify-ca and sslrootcert, such as the server's ca.pem, or accept that whoever answers can get the password by sslmode=require, or by sslmode=disable if the server has no TLS";
 
 /// Long passwords, the protocol of 4.1, transactions, its logins, and plugins for those.
 const CAPABILITIES: u32 = 0x1 | 0x200 | 0x2000 | 0x8000 | 0x8_0000;
@@ -145,8 +145,8 @@ impl MysqlConnection {
         )
         .await?;
         let password = [address.password.as_bytes(), &[0]].concat();
-        // Its usual login needs the whole password, and its usual certificate is self-made. So any TLS will do, as for its own client.
-        let is_trusted = has_tls || address.tls.mode() == TlsMode::Disable || me.socket.is_loopback();
+        let is_trusted =
+            me.socket.is_loopback() || address.tls.accepts_any_server() || me.socket.is_verified(address).await?;
         loop {
             let mut reply = me.receive().await?;
             match (reply.number(1)?, &reply.0[..]) {
@@ -158,7 +158,7 @@ impl MysqlConnection {
                 }
                 (1, [3]) => me.relies_on_cached_password = !is_trusted,
                 // Whoever answers could also send a public key of their own.
-                (1, _) if !is_trusted => return Err(broken(UNENCRYPTED)),
+                (1, _) if !is_trusted => return Err(broken(UNTRUSTED)),
                 // The server has not seen this password since it started, and wants it whole.
                 (1, [4]) => me.send(if has_tls { &password } else { &[2] }).await?,
                 (1, key) => me.send(&encrypted(&masked(&password, &nonce), key).ok_or_else(malformed)?).await?,
@@ -257,6 +257,10 @@ pub(super) fn is_gap(error: &Error) -> bool {
 /// Whether the server or the user has no more connections.
 pub(super) fn is_one_too_many(error: &Error) -> bool {
     [1040, 1203, 1226].into_iter().any(|code| has_code(error, code))
+}
+
+pub(super) fn is_unreadable_log(error: &Error) -> bool {
+    has_code(error, 1236)
 }
 
 fn has_code(error: &Error, code: u16) -> bool {

@@ -3,7 +3,7 @@
 use silt_core::catalog::{OriginColumn, OriginTable};
 use silt_core::{ColumnType, Result};
 
-use super::connection::{MysqlConnection, UNENCRYPTED};
+use super::connection::{MysqlConnection, UNTRUSTED};
 use super::server::{identity, lacks};
 use super::values::kind;
 use crate::address::OriginAddress;
@@ -40,7 +40,7 @@ pub(crate) async fn inspect(
     let schemas = Vec::from_iter(found.iter().map(|found| found.table.schema.clone()));
     let mut lacks = Vec::from_iter(lacks(origin, &schemas).await?.into_iter().map(|lack| lack.text));
     if origin.relies_on_cached_password {
-        lacks.push(format!("the server will ask for the password once it restarts, and {UNENCRYPTED}"));
+        lacks.push(format!("the server will ask for the password once it restarts, and {UNTRUSTED}"));
     }
     Ok((identity(origin).await?, lacks, found))
 }

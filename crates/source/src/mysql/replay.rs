@@ -8,6 +8,7 @@ use futures::FutureExt;
 use silt_core::{Error, Result};
 
 use super::binlog::{LogStart, OldValues};
+use super::connection::is_unreadable_log;
 use super::excerpt::{ExcerptStep, LogExcerpt};
 use super::gtids::GtidSet;
 use super::server::ServerState;
@@ -34,7 +35,7 @@ pub(super) async fn replay(
     let places = Vec::from_iter(resumed.iter().map(|table| table.place));
     match write_changes(&mut run, notes, server, &places, goal).boxed().await {
         // A new start may well not meet it, as when the row that Silt cannot hold is gone.
-        Err(error) if is_lasting(&error) => Ok(places),
+        Err(error) if is_lasting(&error) || is_unreadable_log(&error) => Ok(places),
         outcome => outcome,
     }
 }

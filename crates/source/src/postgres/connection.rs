@@ -92,6 +92,8 @@ pub(crate) struct OriginConnection {
     pub session: OriginSession,
     /// The text of each statement that has been prepared, by the number in its name.
     prepared: Vec<String>,
+    /// Whether the server has answered with an error that the same request may well meet again.
+    pub has_lasting_error: bool,
 }
 
 impl OriginConnection {
@@ -144,7 +146,8 @@ impl OriginConnection {
     async fn greet(address: &OriginAddress, socket: OriginSocket, has_tls: bool, replication: &str) -> Result<Self> {
         let OriginAddress { user, database, .. } = address;
         let socket = if has_tls { socket.encrypt(address).await? } else { socket };
-        let mut connection = Self { socket, session: OriginSession::default(), prepared: Vec::new() };
+        let mut connection =
+            Self { socket, session: OriginSession::default(), prepared: Vec::new(), has_lasting_error: false };
         let parameters = [("user", &**user), ("database", &**database), ("replication", replication)];
         connection.send(|out| frontend::startup_message(parameters.into_iter().chain(SESSION), out)).await?;
         connection.log_in(address).await.map(|()| connection)
@@ -221,8 +224,14 @@ impl OriginConnection {
             match message[0] {
                 b'N' | b'S' => {}
                 b'E' => loop {
-                    if let (b'M', text) = (body.u8()?, body.text()?) {
-                        return Err(Error::retry(format!("PostgreSQL says: {text}")));
+                    match (body.u8()?, body.text()?) {
+                        (b'C', code) => {
+                            // A lost connection, a conflict, a shutdown or cancel, a slot in use, and a lock.
+                            let passing = ["08", "40", "57", "55006", "55P03"];
+                            self.has_lasting_error = !passing.iter().any(|class| code.starts_with(class));
+                        }
+                        (b'M', text) => return Err(Error::retry(format!("PostgreSQL says: {text}"))),
+                        _ => {}
                     }
                 },
                 tag => return Ok(Some((tag, body))),
