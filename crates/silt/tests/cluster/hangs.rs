@@ -181,7 +181,9 @@ async fn a_task_that_fails_is_dropped_although_its_first_page_is_unread() {
         // Without their limits, the halves of the union would run in stages.
         let join = "build b JOIN probe p ON length(b.w) = length(p.w)";
         let long = format!("SELECT p.k, b.k FROM {join} WHERE {passes} LIMIT 100000000");
-        let huge = format!("md5(w || '{}') = ''", "x".repeat(400_000));
+        // Each row makes 400 kB. A constant of that size would get short batches, and fit.
+        let tenth = format!("({})", ["rpad(w, 4000)"; 10].join(" || "));
+        let huge = format!("md5({}) = ''", [&*tenth; 10].join(" || "));
         let failing = format!("SELECT k, v FROM {table} WHERE CASE WHEN {keys} THEN {huge} END LIMIT 100000000");
         let union = format!("SELECT * FROM ({long}) l(a, b) UNION ALL ({failing})");
         let plan = rows(&client, &format!("EXPLAIN {union}")).await.concat();
