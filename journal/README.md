@@ -447,6 +447,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [H-48: Two kinds of copy pass for a backup's author (open)](bugs/h-48-a-copy-passes-for-a-backups-author.md)
 - [A-565: The upgraded cluster is refused after an interrupted backup of `1cfe6aed` (open)](bugs/a-565-an-unnoted-backup-of-the-release.md)
 - [A-640: A snapshot from after a table was mended cannot be restored from](bugs/a-640-a-mended-table-is-saved-as-damaged.md)
+- [A-641: Many damaged tables slow the restart of a delta node](bugs/a-641-carried-tablets-one-at-a-time.md)
 - [A-350: A lost file that a later fold has replaced is never made again](bugs/a-350-a-replaced-file-is-lost.md)
 - [A-351: Some 500 clones expire the last hour's snapshots](bugs/a-351-clones-expire-snapshots.md)
 - [A-352: Dropping a damaged table frees no checkpoint while an old transaction is open](bugs/a-352-a-pin-needs-a-dropped-table.md)

@@ -4,9 +4,11 @@ import contextlib
 import os
 import shutil
 import tempfile
+import threading
 import time
 from pathlib import Path
 
+import disks
 from damaged_new_objects import flip_a_bit
 from harness import Cluster, case, happens, outcome, until
 from operator_cases import SMALL, Restored, run
@@ -264,3 +266,30 @@ def a_quiet_cluster_saves_a_mended_table():
         assert settled(db, KEYS) == [(1,), (2,)]
         is_saved = lambda: outcome(db, f"RESTORE TABLE t AS OF '{db.execute('SELECT now()::text').fetchone()[0]}'") == "RESTORE TABLE"
         assert happens(is_saved, 60), "the last snapshot still has the table as damaged"
+
+
+@case
+def one_carried_tablet_is_restored_while_another_waits_for_the_store():
+    """A-641. The tables share a pack, which is lost. Each read of it then waits until half of the tables' spans are being read."""
+    names, waiting, have_met, is_late = [f"t{n}" for n in range(24)], set(), threading.Event(), threading.Event()
+    absent = 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"
+    with disks.Store() as store, Cluster(*SMALL, "--store=s3://silt/own", "--set", RARE_CHECKPOINTS) as cluster:
+        db = cluster.connect()
+        run(db, *(f"CREATE TABLE {name} (k INT PRIMARY KEY); INSERT INTO {name} VALUES (1)" for name in names), "CREATE SNAPSHOT first")
+        lost = {f"/silt/{key}" for key in store.keys("own/") if key.endswith(".pack")}
+        run(db, *(f"INSERT INTO {name} VALUES (2)" for name in names))
+        store.hook = lambda request: request.path in lost and absent
+        restart_delta_nodes(cluster)
+        checkpoint(db)
+
+        def wait_for_others(request):
+            if request.path in lost and not is_late.is_set():
+                waiting.add(request.headers.get("range"))
+                if len(waiting) >= len(names) / 2:
+                    have_met.set()
+                if not have_met.wait(30):
+                    is_late.set()
+            return request.path in lost and absent
+
+        restart_delta_nodes(cluster, lambda: setattr(store, "hook", wait_for_others))
+        assert have_met.is_set(), "the tablets were restored one at a time"

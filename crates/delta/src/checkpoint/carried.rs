@@ -15,6 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, Edit, File};
 use silt_core::envelope::encoded_bytes;
@@ -35,6 +36,7 @@ use crate::tablet::steps::{SavedStep, TabletStep};
 const PACK_BYTES: u64 = 8 << 20;
 /// A smaller span of steps is written again with the next, so that a tablet does not gain a span at each checkpoint.
 const MIN_SPAN_BYTES: u64 = 1 << 20;
+const TABLES_AT_ONCE: usize = 32;
 
 #[derive(Default)]
 pub struct CarriedTablets(pub(super) BTreeMap<TabletId, StoredTablet>);
@@ -209,9 +211,8 @@ impl Carrier<'_> {
                 }
             }
             if unwritten_bytes >= PACK_BYTES || read_through >= self.open.lsn {
-                for (&table, log) in logs.iter_mut() {
-                    self.write_steps(table, log).await?;
-                }
+                let writes = logs.iter_mut().map(|(&table, log)| self.write_steps(table, log).boxed()).collect_vec();
+                stream::iter(writes).buffer_unordered(TABLES_AT_ONCE).try_collect::<()>().await?;
                 unwritten_bytes = 0;
             }
         }

@@ -218,6 +218,13 @@ pub(crate) struct StoredTablet {
     pub log: Option<Box<SavedLog>>,
 }
 
+impl StoredTablet {
+    pub fn packed_bytes(&self) -> u64 {
+        let steps = self.log.iter().flat_map(|log| &log.spans);
+        self.spans.iter().flatten().chain(steps).map(|span| span.extent.size_bytes()).sum()
+    }
+}
+
 impl Manifest {
     pub async fn read(store: &Store, checkpoint: &Checkpoint) -> Result<Self> {
         Self::decode(&store.get(&checkpoint.manifest).await?, checkpoint)

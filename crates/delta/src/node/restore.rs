@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use silt_core::catalog::{self, Catalog, Checkpoint, File};
@@ -32,6 +32,9 @@ use crate::tablet::{DeltaTablet, Tombstones};
 
 const READS_AT_ONCE: usize = 4;
 const BITMAPS_AT_ONCE: usize = 512;
+/// One lost pack may leave thousands of small tablets carried.
+const SMALL_CARRIED_AT_ONCE: usize = 64;
+const SMALL_CARRIED_BYTES: u64 = 1 << 20;
 
 /// One stream of one tablet.
 struct StreamToLoad {
@@ -64,16 +67,20 @@ pub async fn restore(
     let (carried, whole): (Vec<_>, Vec<_>) = held.partition(|(_, stored)| stored.log.is_some());
     let terms = RestoreTerms { purpose, needs_keys, checkpoint_lsn: checkpoint.lsn };
     let mut rebuilt = restore_images(node, log, &state.catalog, state.lsn, whole, terms).await?;
-    for (entry, stored) in carried {
-        let mailbox = match restore_carried(node, log, &state.catalog, entry, stored, terms).await {
-            Ok(mailbox) => mailbox,
-            Err(error) => {
+    let (small, large): (Vec<_>, Vec<_>) =
+        carried.into_iter().partition(|(_, stored)| stored.packed_bytes() < SMALL_CARRIED_BYTES);
+    for (tablets, at_once) in [(small, SMALL_CARRIED_AT_ONCE), (large, 1)] {
+        let mut restores = Vec::new();
+        for (entry, stored) in tablets {
+            let restoring = restore_carried(node, log, &state.catalog, entry, stored, terms);
+            let fail = move |error| {
                 let failed = node.new_mailbox(entry, None, purpose);
                 failed.fail(error);
                 failed
-            }
-        };
-        rebuilt.insert(entry.id, mailbox);
+            };
+            restores.push(async move { (entry.id, restoring.await.unwrap_or_else(fail)) }.boxed());
+        }
+        rebuilt.extend(stream::iter(restores).buffer_unordered(at_once).collect::<Vec<_>>().await);
     }
     Ok((Catalog::clone(&state.catalog), rebuilt))
 }
