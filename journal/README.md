@@ -517,6 +517,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [T-2: A restart with hundreds of materialized views passes `--memory`](bugs/t-2-a-restart-with-many-views.md)
 - [T-3: Writes that spill to a hung disk stop their node's other statements](bugs/t-3-writes-that-spill-to-a-hung-disk.md)
 - [C-21: One damaged table stops every table's checkpoints](bugs/c-21-a-damaged-table-stops-checkpoints.md)
+- [A-642: A join with a large array parameter runs in tiny batches](bugs/a-642-array-parameters-shorten-batches.md)
+- [A-643: A full list of files fails a source for good](bugs/a-643-a-full-list-of-files-fails-a-source.md)
 - [T-10: A flood of connections closes a slow login](bugs/t-10-a-flood-closes-a-slow-login.md)
 - [C-22: Key indexes fill both replicas' disks, and a drop does not free them](bugs/c-22-key-indexes-fill-the-disks.md)
 - [A-275: A query node that stops cuts transactions off after 20 s](bugs/a-275-a-short-drain.md)

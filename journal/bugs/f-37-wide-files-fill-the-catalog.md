@@ -41,8 +41,8 @@ A delta node still walks its tablet's files to count their tombstones, and so do
 **Cost.** A filter on a column that did not fit prunes blocks but not files, and the planner estimates it without bounds. An older build would misread such a list, so this is data version 15.
 Storing or sending a file's entry decodes its list first. That has not been timed. A group that has been used is held in both forms.
 
-**Fourth fix.** The list has a budget, `log.file_list_bytes`, which is a twelfth of what a log node has beyond its baseline. The leader counts the list at most once a second, and above the budget refuses writes and the files of loads with `54000`.
+**Fourth fix.** The list has a budget, `log.file_list_bytes`, which is a twelfth of what a log node has beyond its baseline. The leader counts the list at most once a second, and above the budget refuses writes and the files of loads with `53000`.
 That is admission control, so no entry is decided otherwise. Its cost is that a cluster with small log nodes stops taking rows, deletes included, at under half of the files that took it past its memory.
 Folds are never refused, since the log could then not be truncated. So the rows that are already accepted can still add a file to each tablet, and for that the bug stays open. The budget does not know of a node that is smaller than the leader.
 
-**Tests.** `file_columns::tests`, and the cases. `many_files_keep_every_node_within_its_memory` now accepts that refusal after 15,000 files. The two of wide tables come too near the limit to be required to hold.
+**Tests.** `file_columns::tests`, and the cases. `many_files_keep_every_node_within_its_memory` now accepts that refusal after 15,000 files, and goes on sending all its writes. The two of wide tables come too near the limit to be required to hold.

@@ -17,7 +17,7 @@ To let the overflow outgrow `engine.spill_bytes` would pass the case, but would 
 **Fix, in part.** A plan's constants are measured before it runs, and its batches are shortened so that a copy for each row fits. Windows and rows that were computed beforehand keep to that length too.
 A join measures the widest row of the side that it holds, and cuts the other side's batches. So the three queries above are answered. A hash join gathers its output again, so it only fails in time, with `53200`.
 
-**Cost.** A query whose constants have 200 kB runs in batches of 45 rows on a node of 1 GiB, even if it would never have copied them. A join that carries a result of `string_agg` has batches of 64 rows, as one with arrays did. Each query's plan is walked once more. None of this has been timed.
+**Cost.** A query whose constants have 200 kB runs in batches of 45 rows on a node of 1 GiB, even if it would never have copied them. A join that carries a result of `string_agg` has batches of 64 rows, as one with arrays did. Each query's plan is walked once more. [A-642](a-642-array-parameters-shorten-batches.md) has the only timings.
 
 **Rejected.** The allocator could refuse a failed query's block, and `set_alloc_error_hook` could unwind from there. A small program showed that this works, and it would end every such call.
 But that function is unstable, and the project builds on stable Rust alone.

@@ -117,18 +117,28 @@ def many_files_keep_every_node_within_its_memory():
         def is_over():
             return max(peaks().values()) > network.MEMORY_MIB
 
+        def insert(table):
+            """Whether the rows were accepted, or refused for the list of files."""
+            for _ in range(30):
+                try:
+                    return bool(connection.execute(f"INSERT INTO t{table} (k) SELECT generate_series(1, 2500)"))
+                except psycopg.Error as error:
+                    assert error.sqlstate in RETRYABLE, f"the insert gave {error}"
+                    if "too many files" in str(error):
+                        return False
+            raise TooSlow("the insert kept being refused")
+
         def write_files():
+            accepted = 0
             for table in range(24):
                 patiently(connection, f"CREATE TABLE IF NOT EXISTS t{table} (k INT PRIMARY KEY, {columns}) WITH (tablets = 4)")
-                for statement in f"INSERT INTO t{table} (k) SELECT generate_series(1, 2500)", "CHECKPOINT":
-                    if (got := patiently(connection, statement)) in RETRYABLE:
-                        raise TooSlow(f"{statement} kept getting {got}")
-                    if got == "54000" and statement != "CHECKPOINT":
-                        assert table >= 6, f"only {2500 * table} files were allowed"
-                        assert patiently(connection, "SELECT count(*) FROM t0") == [(2500,)], "a table is unreadable"
-                        return
-                    assert got in ("INSERT 0 2500", "CHECKPOINT")
-                print(2500 * (table + 1), "files:", peaks())
+                accepted += insert(table)
+                if (got := patiently(connection, "CHECKPOINT")) in RETRYABLE:
+                    raise TooSlow(f"CHECKPOINT kept getting {got}")
+                assert got == "CHECKPOINT"
+                print(2500 * accepted, "files:", peaks())
+            assert accepted >= 6, f"only {2500 * accepted} files were allowed"
+            assert patiently(connection, "SELECT count(*) FROM t0") == [(2500,)], "a table is unreadable"
 
         writing = concurrent.futures.ThreadPoolExecutor().submit(write_files)
         if not happens(lambda: writing.done() or is_over(), 180):
@@ -148,11 +158,23 @@ def rows_are_refused_while_the_list_of_files_is_full():
         insert = lambda rows: outcome(
             connection, f"INSERT INTO other SELECT generate_series(1, {rows}) ON CONFLICT (k) DO UPDATE SET k = excluded.k"
         )
-        assert happens(lambda: insert(1) == "54000", 20), "a row is still accepted"
-        assert insert(400_000) == "54000", "a large write is still accepted"
+        assert happens(lambda: insert(1) == "53000", 20), "a row is still accepted"
+        assert insert(400_000) == "53000", "a large write is still accepted"
         assert patiently(connection, "SELECT count(*) FROM many") == [(500,)], "the table is unreadable"
         assert patiently(connection, "TRUNCATE many") == "TRUNCATE TABLE", "the remedy is refused"
         assert happens(lambda: insert(2) == "INSERT 0 2", 20), "rows are still refused"
+
+
+@case
+def a_clone_whose_files_do_not_fit_the_list_is_refused():
+    """A-643."""
+    with Cluster("--query-nodes", 1, "--set", "fold.max_block_bytes=1,log.file_list_bytes=100kB") as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE many (k INT PRIMARY KEY); INSERT INTO many SELECT generate_series(1, 250)")
+        assert patiently(connection, "CHECKPOINT") == "CHECKPOINT"
+        happens(lambda: False, 1.5)  # The leader's count of the list may be a second old.
+        assert (got := outcome(connection, "CREATE TABLE twin CLONE many")) == "53000", f"the clone gave {got}"
+        assert patiently(connection, "INSERT INTO many VALUES (0)") == "INSERT 0 1", "a row is refused"
 
 
 @case

@@ -12,7 +12,7 @@ import time
 
 import psycopg
 from harness import SILT, TooSlow, case, happens, outcome
-from security import Guarded, message, resident_mib, send, within
+from security import Guarded, cpu_seconds, message, resident_mib, send, within
 
 # X-7
 
@@ -168,6 +168,22 @@ def a_large_value_beside_each_of_many_rows_is_answered():
                 found = outcome(cluster.admin, query)
                 assert found == [(answer,)], f"{query} gave {found} with {mode}"
         cluster.assert_unharmed(0)
+
+
+@case
+def an_array_that_is_only_unnested_leaves_the_batches_long():
+    """A-642. Work is measured in processor time, against the same join with no large constant."""
+    with Guarded() as cluster:
+
+        def work(keys):
+            before = cpu_seconds(cluster.pid)
+            found = outcome(cluster.admin, f"SELECT count(*) FROM generate_series(1, 2000000) g JOIN {keys} k ON g = k")
+            assert found == [(100_000,)], f"it gave {found}"
+            return cpu_seconds(cluster.pid) - before
+
+        plain = work("generate_series(1, 100000)")
+        unnested = work(f"unnest('{{{','.join(map(str, range(1, 100_001)))}}}'::bigint[])")
+        assert unnested < 3 * plain + 2, f"it took {unnested} s, against {plain}"
 
 
 def assert_join_is_harmless(result, large, rows):

@@ -47,7 +47,7 @@ silt_core::settings! {
         pub budget_bytes: u64 = 8 * GIB,
         /// Writers are also refused when this many entries are not yet covered, because each costs a little memory.
         pub budget_entries: u64 = 2_000_000,
-        /// Writes and loads get `54000` while the catalog's list of files is larger than this. A file takes from 300 bytes to 5 kB
+        /// Writes and loads get `53000` while the catalog's list of files is larger than this. A file takes from 300 bytes to 5 kB
         /// of it, and the leader needs about eight times as much memory.
         pub file_list_bytes: u64 = 2 * GIB,
         /// Memory for the proposals that the leader has queued or in flight. Beyond it, their senders must try again.

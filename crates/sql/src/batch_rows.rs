@@ -58,9 +58,13 @@ impl BatchRowLimit {
     /// Makes room for the plan's constants, before it runs. One call may copy a constant for each row of a batch.
     pub fn note_constants(&self, plan: &LogicalPlan) -> Result<()> {
         let mut row_bytes = 0;
-        plan.apply_throughout(|node| match node {
-            LogicalPlan::Values(_) => Ok(TreeNodeRecursion::Continue),
-            _ => node.apply_exprs(|root| add_large_constants(root, &mut row_bytes)),
+        plan.apply_throughout(|node| {
+            let mut bytes = 0;
+            node.apply_exprs(|root| add_large_constants(root, &mut bytes))?;
+            if bytes > 0 && !is_computed_once(node) {
+                row_bytes += bytes;
+            }
+            Ok(TreeNodeRecursion::Continue)
         })?;
         let fitting = (self.harmless_bytes / row_bytes.max(1)).max(MIN_BATCH_ROWS);
         if fitting <= self.rows() / 2 {
@@ -87,6 +91,14 @@ impl BatchRowLimit {
 
     fn fitting_rows(&self, rows: usize, bytes: usize) -> usize {
         (self.batch_bytes / (bytes / rows.max(1)).max(1)).max(MIN_BATCH_ROWS)
+    }
+}
+
+/// As the arguments of a function in `FROM` are.
+fn is_computed_once(node: &LogicalPlan) -> bool {
+    match node {
+        LogicalPlan::Projection(items) => items.input.max_rows().is_some_and(|rows| rows <= 1),
+        _ => matches!(node, LogicalPlan::Values(_)),
     }
 }
 

@@ -133,20 +133,21 @@ impl Pressure {
     }
 
     /// Rows that are in the log must be folded whatever that adds to the list of files, so it is new rows that are refused.
-    pub fn check_file_list(&self) -> Result<(), Error> {
+    pub fn check_file_list(&self, more_bytes: u64) -> Result<(), Error> {
         let BudgetUse { used, limit } = self.file_list;
+        let used = used + more_bytes;
         if used <= limit {
             return Ok(());
         }
         let why = format!(
-            "the cluster has too many files: their list takes {used} bytes, and log.file_list_bytes is {limit}; \
+            "the cluster has too many files: their list would take {used} bytes, and log.file_list_bytes is {limit}; \
              drop or truncate tables, or give the log nodes more --memory"
         );
-        Err(Error::invalid(SqlState::LIMIT_EXCEEDED, why))
+        Err(Error::over_budget(why))
     }
 
     pub fn admit(&self, tables: &[TableId], write: WriteCost) -> Admission {
-        if let Err(error) = self.check_file_list() {
+        if let Err(error) = self.check_file_list(0) {
             return Admission::Refuse(error);
         }
         let WriteCost { size_bytes, delta_bytes, unspillable_bytes } = write;

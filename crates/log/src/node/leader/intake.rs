@@ -94,8 +94,10 @@ impl LeaderContext {
         match command {
             Command::Maintain(Maintenance::BeginCheckpoint) => self.begin_checkpoint(proposal).await,
             Command::Maintain(command) => {
-                if matches!(command, Maintenance::Load(LoadCommand::Announce { .. })) && !in_doubt {
-                    self.pressure().check_file_list()?;
+                if let Maintenance::Load(LoadCommand::Announce { files, .. }) = &command
+                    && !in_doubt
+                {
+                    self.pressure().check_file_list(files.iter().map(|file| file.entry_bytes()).sum())?;
                 }
                 self.note(&command);
                 self.append(proposal).await.map(Proposed::Decided)
