@@ -132,6 +132,11 @@ class Connect(JavaServer):
         if status >= 300:
             raise RuntimeError(said)
 
+    def stop(self, name):
+        """Lets its one connector end and save its position. At SIGTERM, Connect now and then deadlocks with its web server."""
+        assert self.ask("DELETE", f"connectors/{name}")[0] == 204
+        self.kill()
+
     def capture(self, origin, prefix, settings=()):
         """Has Debezium write each table of a PostgreSQL to the topic PREFIX.SCHEMA.TABLE."""
         server = {"hostname": "127.0.0.1", "port": origin.port, "user": "silt", "dbname": "postgres"}
