@@ -85,12 +85,16 @@ def program(name: str, executable: str, folder: Path) -> Suite:
 
 def with_history(cluster: Suite) -> Suite:
     """The cluster tests of faults again, with the default history of tables and of queries."""
-    modules = "backups copy_objects ddl_races delta_nodes durability elastic hedging keys log_disks outages restores"
-    modules += " rollup_upkeep rosters stores workers zones"
-    # These count or choose among all tablets, jobs or files, and the history of queries has its own.
-    counting = "delta_nodes_are_added_lost an_open_snapshot_outlasts_the_move sixteen_clients a_check_names_a_damaged_file"
-    command = [*cluster.command, "--test-threads=5", *(f"{module}::" for module in modules.split())]
-    command += [f"--skip={test}" for test in counting.split()]
+    chosen = """
+        backups:: ddl_races:: delta_nodes:: durability:: hedging:: keys:: log_disks:: outages:: restores:: rollup_upkeep::
+        stores:: zones:: copy_objects::a_load_outlives elastic::a_rolling_restart elastic::the_autoscaler
+    """
+    # These count all jobs, files or requests, and the history of queries has its own.
+    counting = """
+        sixteen_clients a_check_names_a_damaged_file an_idle_cluster_puts a_copy_of_generated_keys what_is_warm_on_one_node
+        big_tablets_and_busy_ones
+    """
+    command = [*cluster.command, "--test-threads=5", *chosen.split(), *(f"--skip={test}" for test in counting.split())]
     variables = cluster.variables | {"SILT_TESTS_KEEP_HISTORY": "1"}
     return Suite("silt.with-history", command, cores=4, gigabytes=13, folder=cluster.folder, variables=variables)
 
