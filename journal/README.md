@@ -495,6 +495,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-582: A transaction copies one table, and empties the next of that name in its path](bugs/a-582-a-namesake-along-the-path.md)
 - [A-583: A writer that renames its schema misses a rotation](bugs/a-583-a-writer-renames-its-schema.md)
 - [A-584: Truncated rows come back by a later statement](bugs/a-584-truncated-rows-return-later.md)
+- [A-660: A restart stops all writes while another log node's disk hangs](bugs/a-660-a-pledge-on-a-hung-disk.md)
+- [A-661: A short cut stops all writes while the store is slow](bugs/a-661-a-revocation-in-a-slow-store.md)
+- [A-662: Two log nodes go on ignoring a third that reaches both](bugs/a-662-pledges-across-a-cut.md)
+- [A-663: Log nodes that stop in turn do not start at new addresses](bugs/a-663-pledges-to-old-addresses.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

@@ -67,5 +67,5 @@ The two tests of random faults among pledges, with three voters and with five, p
 - **If A returns after C has been lost, and the store is away, A and B wait** for C or the store. They used to go on.
 - A partner that is replaced during a pledge needs the store, unless its old process answers.
 - The log's safety now rests on the bucket in one case. A revocation must have been needed, the stores of both partners must then lose it, and its maker must come back on an old disk while A is away again.
-- It does not help a node that restarts [before it has pledged](bugs/k-24-restart-while-another-is-away.md), or at a new address, or two that restart together. To keep others' pledges on disk would cover the last, but two old disks would then go on without a sound third.
+- It does not help a node that restarts in the first 20 s of an absence, or at a new address, or two that restart together. To keep others' pledges on disk would cover the last, but two old disks would then go on without a sound third.
 - A revocation that lands after its sender has restarted spoils the pledge that it goes on offering. Its next restart then waits for A.

@@ -1,6 +1,6 @@
 # K-24: Writes stopped if one log node restarted while another was away
 
-**It is fixed but for a moment, and no fix is possible for that.** [Pledges](../pledges.md) let a node restart once it has noticed that the other is away. It stays open for a node that stops before it could notice.
+**It is open.** [Pledges](../pledges.md) let a node restart once the other has been away for 20 s. An attempt to shorten that was taken back, and no fix is possible for a node that stops before it could notice.
 
 **How it shows.** A is away, and B and C go on. B restarts with a sound disk. It waits for A's answer, so there is no majority until A is back.
 
@@ -18,18 +18,17 @@ Whatever goes on in the one history goes on in the other, and loses an acknowled
 
 [`sudden_restart.rs`](../../crates/log/tests/model/sudden_restart.rs) runs both histories through the model, and checks that B, C and the bucket end exactly alike. It does so too with pledges that stand before the write.
 
-**The window.** A pledge used to be made after 20 s. The model reads no clock, and lets a node pledge at any moment, so safety does not depend on that time. What it buys is step 1 while the store is away,
+**The attempt, in `c8b3b4c3`.** A pledge is made after 20 s. The model reads no clock, and lets a node pledge at any moment, so safety does not depend on that time. What it buys is step 1 while the store is away,
 since B cannot end a pledge without C or the store.
 
 | A | B pledges | what that costs |
 |---|---|---|
-| refuses connections | at once | Nothing of step 1, unless a firewall is refusing. A process that has died must hear from both others when it starts. |
+| refuses connections | at once | We thought nothing of step 1, unless a firewall is refusing. A process that has died must hear from both others when it starts. |
 | is silent | after 1.5 s | A returns, C is lost before it hears of that, and the store is away: the log waits for C or the store. That now follows an absence of 1.5 s, where it took 20. |
 
-[Long polls](../../crates/log/src/node/pledges/presence.rs) bring the news of a death and of an offer at once, where gossip took a second. In simulation, with disks that take no time, B restarts on an old disk 0.1 s after a kill, and 2 s after a cut.
-
-Every restart now makes pledges. So a node that has restarted is `up` only when no other ignores it, or a rolling restart might need the store. And a leader that is stopping makes none.
-A log node that moves to a new address while another is away needs the store, which used to be so only after 20 s.
+Long polls brought the news of a death and of an offer at once. The first case then held in 37 runs of 40, and no write was lost in simulation or in an independent test, by a model.
+But every restart now made pledges, and that test found four ordinary faults that stopped all writes for it: [A-660](a-660-a-pledge-on-a-hung-disk.md), [A-661](a-661-a-revocation-in-a-slow-store.md), [A-662](a-662-pledges-across-a-cut.md) and [A-663](a-663-pledges-to-old-addresses.md).
+Together they are worse than the wait, so it is back. By reading, they can still follow an absence of 20 s, and a second attempt must mend them first.
 
 **What else was considered.**
 
@@ -40,5 +39,4 @@ A log node that moves to a new address while another is away needs the store, wh
 | Acknowledge no write without a node until the pledges stand. | It closes nothing. In the harmful history A and B pledge to each other, and then A is away and B has forgotten. Each silent follower would also stop writes for 1.5 s. |
 | Acknowledge no write without a node until the bucket says so. | That would close it. But with the store away, one lost node would stop all writes (P52, P56), and commits would wait for the slowest of three. |
 
-**Tests.** The cases of K-24, of which `one_of_two_log_nodes_that_died_together_comes_back_alone` is expected to fail. The first case restarts B just after one write, and is a race with B's pledge, which won 20 runs of 20 on a busy machine.
-In simulation, `they_need_wait_only_a_tenth_of_a_second_after_a_kill_and_two_after_a_cut` and `a_rolling_restart_needs_no_store_however_quickly_it_follows_each_nodes_coming_up`.
+**Tests.** The cases of K-24, of which the first is expected to fail.

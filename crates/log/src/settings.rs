@@ -19,9 +19,8 @@ silt_core::settings! {
         pub election_timeout: Duration = Duration::from_millis(800),
         /// A leader steps down when its disk is this far behind the disks of a majority.
         pub max_disk_lag: Duration = Duration::from_secs(1),
-        /// Once a log node has been silent for this long, the others can restart without it, one at a time.
-        /// They need not wait for one that refuses connections.
-        pub pledge_after: Duration = Duration::from_millis(1500),
+        /// Once a log node has been away for this long, the others can restart without it, one at a time.
+        pub pledge_after: Duration = Duration::from_secs(20),
         /// How often every node reports its state to the leader.
         pub report_interval: Duration = Duration::from_millis(200),
         /// A node that has not reported for this long is marked as down.

@@ -79,7 +79,7 @@ impl RunningNode {
         self.vitals.follow(move || NodeStatus { leader: *probe.leading().borrow(), ..probe.state().into() });
         let stopping = async {
             self.stop.cancelled().await;
-            node.prepare_to_stop().await;
+            node.hand_over().await;
         };
         tokio::select! {
             () = stopping => Ok(()),

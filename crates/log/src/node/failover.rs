@@ -107,7 +107,7 @@ impl LogNodeState {
 }
 
 /// The longer the trouble has lasted, the less often a node tries.
-pub(super) async fn pause_after(began: Instant) {
+async fn pause_after(began: Instant) {
     sleep((began.elapsed() / 100).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
 }
 

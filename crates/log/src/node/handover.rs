@@ -5,8 +5,6 @@
 //! voters' floors. But it would bypass the switch that keeps a node from campaigning below its own floor, so a node
 //! that is not yet up refuses it.
 
-use std::sync::atomic::Ordering;
-
 use silt_core::NodeName;
 use silt_core::catalog::MemberState;
 use tokio::time::timeout;
@@ -15,12 +13,6 @@ use super::raft::VoterId;
 use super::{LogNode, Voting};
 
 impl LogNode {
-    /// It makes no more pledges, and hands over.
-    pub async fn prepare_to_stop(&self) {
-        self.0.is_stopping.store(true, Ordering::Relaxed);
-        self.hand_over().await;
-    }
-
     /// Returns once another node leads, at once if there is nobody to ask, and at worst after an election timeout.
     pub async fn hand_over(&self) {
         self.hand_over_to(|_| true).await;

@@ -30,7 +30,7 @@ mod stall;
 mod wal;
 mod witnesses;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
@@ -90,7 +90,6 @@ struct LogNodeState {
     voting: RwLock<Option<Arc<Voting>>>,
     state: RwLock<MemberState>,
     leading: tokio::sync::watch::Sender<bool>,
-    is_stopping: AtomicBool,
     stopped: CancellationToken,
     /// What a client has seen of the log, and the log lacks.
     lost_position: watch::Sender<Option<SeenEntry>>,
@@ -150,7 +149,6 @@ impl LogNode {
             voting,
             state,
             leading,
-            is_stopping: AtomicBool::new(false),
             stopped,
             lost_position,
         });
@@ -225,9 +223,6 @@ impl LogNodeState {
         tasks.spawn(self.clone().catch_up(voting.clone(), wal.clone()));
         tasks.spawn(self.clone().track_leader(voting.clone()));
         tasks.spawn(self.clone().keep_pledging(voting.clone()));
-        for peer in voting.others() {
-            tasks.spawn(self.clone().keep_polling_peer(voting.voter_id, peer));
-        }
         tasks.spawn(self.clone().keep_watching_the_leader(voting.clone()));
         tasks.spawn(self.clone().report());
         tasks.spawn(voting.clone().truncate(wal));
@@ -315,7 +310,6 @@ impl LogNodeState {
         let come_up = async {
             voting.leader.subscribe().wait_for(Option::is_some).await.ok();
             voting.applier.last_applied().wait_for(|applied| *applied >= floor).await.ok();
-            self.until_ignored_by_none(&voting).await;
             *self.state.write() = MemberState::Up;
             tracing::info!("caught up");
             Ok(())
@@ -367,11 +361,6 @@ impl LogNodeState {
 }
 
 impl Voting {
-    fn others(&self) -> impl Iterator<Item = VoterId> + use<> {
-        let me = self.voter_id;
-        (0..self.voters).filter(move |&other| other != me)
-    }
-
     async fn watch(self: Arc<Self>, Watch { term, edits_after, is_stranded }: Watch) -> Result<ClusterView> {
         if is_stranded {
             *self.heard_stranded.write() = Some(Instant::now());

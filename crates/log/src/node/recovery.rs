@@ -6,7 +6,7 @@
 //! 1. takes no part until *every* other voter has answered a fresh question with its term and last entry, unsynced ones
 //!    included. Nodes answer while they recover, so a cluster that lost power all at once comes back by itself. An
 //!    answer counts only while every voter's claim is the one under which it was given. Only a
-//!    [pledge](super::pledges) spares it the answers of voters that are away;
+//!    [pledge](super::pledges) spares it the answers of voters that have long been away;
 //! 2. stores the highest term, its own included, as one that it has already voted in;
 //! 3. takes the highest of those last entries as its [`Floor`]. Until its own synced log reaches it, it supports no
 //!    candidate below it, itself included, and keeps asking;
@@ -81,7 +81,7 @@ pub(super) struct RecoveryAnswer {
 }
 
 /// What counts of an answer.
-pub(super) struct Heard {
+struct Heard {
     peer: VoterId,
     standing: LogStanding,
     /// The cluster's record, with the claims under which it was given.
@@ -203,41 +203,38 @@ impl LogNodeState {
         }
     }
 
-    /// Asks everyone once.
+    /// Asks everyone once. Yields the answer of each other voter that agrees with this node on every claim, this
+    /// node's own included, and keeps the pledges that they offer.
     fn canvass(&self, voter_id: VoterId) -> impl futures::Stream<Item = Result<Option<Heard>>> {
         let ClusterIdentity { cluster, is_moving, .. } = self.identity_file().identity();
         let voters = cluster.filter(|_| !is_moving).into_iter().flat_map(|cluster| cluster.voters);
         let addresses: BTreeSet<_> = voters.map(|voter| voter.claim.address).chain(self.join.iter().cloned()).collect();
-        let ask = move |address| self.hear_from(address, voter_id);
-        addresses.into_iter().filter(|address| *address != self.me.rpc).map(ask).collect::<FuturesUnordered<_>>()
-    }
-
-    /// Gives the answer if it is another voter's, and agrees with this node on every claim, this node's own included. It keeps the pledge
-    /// that such an answer offers.
-    pub(super) async fn hear_from(&self, address: String, voter_id: VoterId) -> Result<Option<Heard>> {
-        let asked_in = self.pledges.round();
-        let Some(answer) = self.ask(&address, Some(voter_id)).await else { return Ok(None) };
-        let RecoveryAnswer { identity, address, standing, is_starting, offered, kept, .. } = answer;
-        let Some(theirs) = identity.cluster else { return Ok(None) };
-        self.identity_file().learn(&theirs).await?;
-        let is_at = |voter_id: VoterId, address: &str| theirs.voters[voter_id].claim.address == address;
-        let peer = theirs.id_of(&identity.name).filter(|&peer| peer != voter_id && is_at(peer, &address));
-        let Some(peer) = peer.filter(|_| is_at(voter_id, &self.me.rpc) && self.is_present(&theirs)) else {
-            return Ok(None);
+        let ask = move |address: String| async move {
+            let asked_in = self.pledges.round();
+            let Some(answer) = self.ask(&address, Some(voter_id)).await else { return Ok(None) };
+            let RecoveryAnswer { identity, address, standing, is_starting, offered, kept, .. } = answer;
+            let Some(theirs) = identity.cluster else { return Ok(None) };
+            self.identity_file().learn(&theirs).await?;
+            let is_at = |voter_id: VoterId, address: &str| theirs.voters[voter_id].claim.address == address;
+            let peer = theirs.id_of(&identity.name).filter(|&peer| peer != voter_id && is_at(peer, &address));
+            let Some(peer) = peer.filter(|_| is_at(voter_id, &self.me.rpc) && self.is_present(&theirs)) else {
+                return Ok(None);
+            };
+            self.identity_file().hold(&theirs.voters[voter_id].claim).await?;
+            if !identity.is_moving {
+                self.identity_file().finish_moving().await?;
+            }
+            let Some(standing) = standing else { return Ok(None) };
+            self.contacts.hear(peer);
+            let names_me =
+                |offer: &PledgeOffer| offer.pledge.partners.get(&voter_id) == Some(&theirs.voters[voter_id].claim);
+            // A peer that is starting offers nothing, and is about to need what is kept here.
+            if !is_starting {
+                self.pledges.keep(peer, offered.filter(names_me), asked_in);
+            }
+            Ok(Some(Heard { peer, standing, kept: kept.filter(names_me), claims: theirs }))
         };
-        self.identity_file().hold(&theirs.voters[voter_id].claim).await?;
-        if !identity.is_moving {
-            self.identity_file().finish_moving().await?;
-        }
-        let Some(standing) = standing else { return Ok(None) };
-        self.contacts.hear(peer);
-        let names_me =
-            |offer: &PledgeOffer| offer.pledge.partners.get(&voter_id) == Some(&theirs.voters[voter_id].claim);
-        // A peer that is starting offers nothing, and is about to need what is kept here.
-        if !is_starting {
-            self.pledges.keep(peer, offered.filter(names_me), asked_in);
-        }
-        Ok(Some(Heard { peer, standing, kept: kept.filter(names_me), claims: theirs }))
+        addresses.into_iter().filter(|address| *address != self.me.rpc).map(ask).collect::<FuturesUnordered<_>>()
     }
 
     /// Whether this node knows of no other claims than these.

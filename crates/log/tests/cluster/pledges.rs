@@ -1,4 +1,4 @@
-//! Nodes that restart while another is away.
+//! Nodes that restart while another has long been away.
 
 use std::time::Duration;
 
@@ -65,45 +65,6 @@ async fn with_one_node_away_for_a_minute_the_others_restart_in_turn_on_any_disk(
         cluster.run(away);
         cluster.all_up().await;
         assert_eq!(cluster.revocations().await, 0);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn they_need_wait_only_a_tenth_of_a_second_after_a_kill_and_two_after_a_cut() {
-    for (seed, role, first, is_killed) in iproduct!(0..5, [0, 1], [1, 2], [false, true]) {
-        let (mut cluster, client) = Cluster::start(seed, tiny()).await;
-        let away = cluster.roles().await[role];
-        let restarted = (away + first) % 3;
-        let old = cluster.disks[restarted].copy();
-        write(&client, 1).await;
-        if is_killed {
-            cluster.kill(away)
-        } else {
-            cluster.isolate(away)
-        }
-        sleep(Duration::from_millis(if is_killed { 100 } else { 2000 })).await;
-        cluster.kill(restarted);
-        cluster.disks[restarted] = old;
-        cluster.run(restarted);
-        eventually("the node that has restarted", || cluster.is_up(restarted)).await;
-        write(&client, 2).await;
-        assert_eq!(keys_after(&client, Lsn::ZERO).await, [1, 2]);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_rolling_restart_needs_no_store_however_quickly_it_follows_each_nodes_coming_up() {
-    for seed in 0..10 {
-        let (mut cluster, client) = Cluster::start(seed, tiny()).await;
-        cluster.set_store_delay(FOR_EVER);
-        for key in 0..9 {
-            let node = key as usize % 3;
-            cluster.kill(node);
-            write(&client, key).await;
-            sleep(Duration::from_millis(330 * key)).await;
-            cluster.run(node);
-            cluster.all_up().await;
-        }
     }
 }
 

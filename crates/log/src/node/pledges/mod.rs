@@ -1,7 +1,7 @@
 //! Pledges let a node restart while another voter is away.
 //!
-//! [Recovery](super::recovery) makes B wait for A, because B may have forgotten what it did with A. So as soon as A is
-//! away, B *pledges* to exchange Raft's messages only with its *partners*, which are the other voters, and C keeps that pledge:
+//! [Recovery](super::recovery) makes B wait for A, because B may have forgotten what it did with A. So once A has been away for a
+//! while, B *pledges* to exchange Raft's messages only with its *partners*, which are the other voters, and C keeps that pledge:
 //!
 //! ```text
 //! B    stores it ─▶ offers it          restarts ─▶ asks C ─▶ finds no revocation ─▶ goes on, under the same pledge
@@ -21,12 +21,10 @@
 //!
 //! `tests/model` tries every order of these steps, and finds a lost write for each rule that is left out.
 
-mod presence;
 mod revocations;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{FutureExt, join_all, ready};
@@ -35,27 +33,23 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
 use silt_host::rpc::{Lane, Request, Routes};
-use silt_host::watch;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use self::presence::{PollPeer, PollPeerReply};
 use self::revocations::{CheckPledge, RevokePledge};
 use super::cluster::{AddressClaim, Pledge};
 use super::raft::{LogId, VoterId};
 use super::{LogNodeState, Voting};
 use crate::messages::requests;
 
-/// Voters [poll](presence) each other several times a second, so one that has been silent for this long is away.
-const AWAY_AFTER: Duration = Duration::from_secs(1);
+/// Voters ask each other about once a second, so one that has been silent for this long is away.
+const AWAY_AFTER: Duration = Duration::from_secs(3);
 const REVIEW_PAUSE: Duration = Duration::from_millis(100);
 const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the partners have to drop a pledge, before it is revoked as well.
 const REVOKE_AFTER: Duration = Duration::from_millis(300);
 
-// Each but the poll is answered with the address of the node that has done it.
+// Each is answered with the address of the node that has done it.
 requests! {
-    PollPeer: "log.pledge.poll" on Quick -> PollPeerReply;
     WithdrawPledge: "log.pledge.withdraw" on Quick -> String;
     RevokePledge: "log.pledge.revoke" on Quick -> String;
     CheckPledge: "log.pledge.check" on Quick -> String;
@@ -74,12 +68,7 @@ pub(super) struct PledgeOffer {
 
 /// What a node knows of pledges, beside those on its disk, which bind it.
 #[derive(Default)]
-pub(super) struct Pledges {
-    state: Mutex<PledgesState>,
-    offered_id: watch::Sender<Option<u64>>,
-    /// A voter may have gone away.
-    review: Notify,
-}
+pub(super) struct Pledges(Mutex<PledgesState>);
 
 #[derive(Default)]
 struct PledgesState {
@@ -95,26 +84,20 @@ pub(super) struct OfferRound(u64);
 
 impl Pledges {
     pub fn offered(&self) -> Option<PledgeOffer> {
-        self.state.lock().offered.clone()
+        self.0.lock().offered.clone()
     }
 
     pub fn offer(&self, offer: Option<PledgeOffer>) {
-        let id = offer.as_ref().map(|offer| offer.pledge.id);
-        self.state.lock().offered = offer;
-        self.offered_id.send_replace(id);
-    }
-
-    fn kept_id(&self, maker: VoterId) -> Option<u64> {
-        self.state.lock().kept.get(&maker).map(|offer| offer.pledge.id)
+        self.0.lock().offered = offer;
     }
 
     pub fn round(&self) -> OfferRound {
-        self.state.lock().round
+        self.0.lock().round
     }
 
     /// Notes what this voter now offers.
     pub fn keep(&self, maker: VoterId, offer: Option<PledgeOffer>, asked_in: OfferRound) {
-        let mut state = self.state.lock();
+        let mut state = self.0.lock();
         if state.round == asked_in {
             state.kept.remove(&maker);
             state.kept.extend(offer.map(|offer| (maker, offer)));
@@ -124,13 +107,13 @@ impl Pledges {
 
     /// For a voter that is starting. No other pledge from before its start is kept after this.
     pub fn remind(&self, maker: VoterId) -> Option<PledgeOffer> {
-        let mut state = self.state.lock();
+        let mut state = self.0.lock();
         state.round.0 += 1;
         state.kept.get(&maker).cloned()
     }
 
     fn forget(&self, id: u64) {
-        let mut state = self.state.lock();
+        let mut state = self.0.lock();
         state.round.0 += 1;
         state.kept.retain(|_, offer| offer.pledge.id != id);
         metrics::gauge!("silt_log_pledges_kept").set(state.kept.len() as f64);
@@ -138,7 +121,6 @@ impl Pledges {
 }
 
 pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
-    routes.on(node, presence::answer);
     routes.on(node, |node, WithdrawPledge(id)| async move {
         node.pledges.forget(id);
         Ok(node.me.rpc.clone())
@@ -150,40 +132,34 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
 }
 
 impl LogNodeState {
-    /// Makes a pledge when a minority is away, and ends it when that is no longer so.
-    ///
-    /// A voter that is only silent could go on with this one alone, which a pledge would hinder, so it is given a moment. One that has
-    /// died must hear from every other anyway.
+    /// Makes a pledge when the same minority has long been away, and ends it when that is no longer so.
     pub(super) async fn keep_pledging(self: Arc<Self>, voting: Arc<Voting>) -> Result<()> {
-        let is_away = |&other: &VoterId| self.contacts.silence(other) > AWAY_AFTER || self.contacts.seems_dead(other);
+        let others = || (0..voting.voters).filter(|&other| other != voting.voter_id);
         let (mut away, mut away_since) = (BTreeSet::new(), Instant::now());
         loop {
-            let silent = BTreeSet::from_iter(voting.others().filter(is_away));
+            let silent = BTreeSet::from_iter(others().filter(|&other| self.contacts.silence(other) > AWAY_AFTER));
             if silent != away {
                 (away, away_since) = (silent, Instant::now());
             }
             let is_minority = !away.is_empty() && 2 * away.len() < voting.voters;
-            let has_lasted = away_since.elapsed() + AWAY_AFTER >= self.settings.pledge_after;
-            let is_due = is_minority && (has_lasted || away.iter().all(|&other| self.contacts.seems_dead(other)));
+            let is_due = is_minority && away_since.elapsed() + AWAY_AFTER >= self.settings.pledge_after;
             let identity = voting.identity_file.identity();
             for pledge in &identity.pledges {
-                let ignored = BTreeSet::from_iter(voting.others().filter(|other| !pledge.partners.contains_key(other)));
+                let ignored = BTreeSet::from_iter(others().filter(|other| !pledge.partners.contains_key(other)));
                 let is_offered = self.pledges.offered().is_some_and(|offer| offer.pledge == *pledge);
                 let fits = if is_due { ignored == away } else { ignored.is_subset(&away) };
                 if !(is_offered && fits && identity.is_current(pledge)) {
                     self.try_to_end(pledge).await?;
                 }
             }
-            // A cluster that is stopped as a whole should leave no pledges, which would need the store if it moves.
-            let is_stopping = self.is_stopping.load(Ordering::Relaxed);
             // Below its floor, a node's log says nothing of what it did before it started.
-            if is_due && !is_stopping && identity.pledges.is_empty() && voting.floor.is_reached() {
+            if is_due && identity.pledges.is_empty() && voting.floor.is_reached() {
                 let pledge = voting.identity_file.pledge_to_ignore(&away).await?;
                 let (term, last) = voting.peers.wal.standing();
                 self.pledges.offer(Some(PledgeOffer { pledge, term, last }));
                 tracing::info!(?away, "pledged to ignore the voters that are away, so as to restart without them");
             }
-            timeout(REVIEW_PAUSE, self.pledges.review.notified()).await.ok();
+            sleep(REVIEW_PAUSE).await;
         }
     }
 
