@@ -499,6 +499,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-661: A short cut stops all writes while the store is slow](bugs/a-661-a-revocation-in-a-slow-store.md)
 - [A-662: Two log nodes go on ignoring a third that reaches both](bugs/a-662-pledges-across-a-cut.md)
 - [A-663: Log nodes that stop in turn do not start at new addresses](bugs/a-663-pledges-to-old-addresses.md)
+- [A-681: A repeatable clone is blamed for another's DDL](bugs/a-681-a-repeatable-clone-fails.md)
+- [A-682: A lock under `REPEATABLE READ` misses a swap that is undone (open)](bugs/a-682-a-repeatable-lock.md)
+- [A-684: Two inch marks make a load divide a file of tabs at its commas](bugs/a-684-inch-marks.md)
+- [A-685: A view of `enabled_roles` shows a dropped namesake's past rows](bugs/a-685-enabled-roles-of-a-namesake.md)
+- [A-686: A parameter between a `VARCHAR` and a `CHAR` ignores the former's spaces (open)](bugs/a-686-a-range-of-varchar-and-char.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

@@ -7,7 +7,7 @@ One such test refuses all the work beside it. Each of these was run many times a
 | `stores::a_node_with_the_wrong_store_stops_and_writes_nothing` | 7 of 192 | The system: [R-3](bugs/r-3-a-wrong-folder-is-swept.md) and [R-4](bugs/r-4-a-port-outlasts-its-node.md). | 0 of 192 |
 | `hangs::idle_cursors_give_up_the_budget_that_another_query_keeps_asking_for` | 8 of 25 | The test. It expected the first cursor to be ended, but any may go first, and one is enough. | 0 of 24 |
 | `log_disks::a_log_node_with_a_full_disk_acknowledges_nothing_and_comes_back_once_it_has_room` | once, and then 0 of 60 | Not known. Its message was not kept. | |
-| The two cases of I-5 that stop Kafka Connect | 3 of 32 | Connect. At `SIGTERM` its own hook waited for ever on its web server, whose hook had failed. The case now removes the connector, and kills the process. | I6 |
+| The two cases of I-5 that stop Kafka Connect | 3 of 32 | Connect. At `SIGTERM` its own hook waited for ever on its web server, whose hook had failed. The case now removes the connector, and kills the process. | 0 of 32 |
 
 The second now shows that the large query is refused first, and that some cursor was ended for its sake. A reviewer, a model, found our first replacement weaker, since any `53000` passed it. So it checks the message.
 

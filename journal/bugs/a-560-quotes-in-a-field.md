@@ -4,7 +4,7 @@
 
 **Cause.** After [A-441](a-441-a-quote-picks-the-delimiter.md), whole pairs in a field ruled out every delimiter but the usual one, even if that left them too.
 
-**Fix.** They count only if the usual delimiter leaves no stray quote. Otherwise the load asks.
+**Fix.** If the usual delimiter leaves whole pairs, the quotes choose nothing, and the load asks.
 
 **Test.** Its cases in `tests/bugs/swaps_and_quotes.py`.
 

@@ -114,12 +114,11 @@ impl CsvLayout {
         let names_columns = |trial: &LayoutTrial| {
             target.is_some_and(|target| trial.layout.header.iter().all(|name| target.wanted(name, |_| false).is_some()))
         };
-        // Fields may have quotes of their own. So those count against a delimiter only if it parts a pair, or if the usual one
-        // explains them all.
-        let usual_is_clean =
-            trials.iter().any(|it| it.layout.dialect.delimiter == first && it.stray_quotes == StrayQuotes::None);
-        let most = if usual_is_clean { StrayQuotes::None } else { StrayQuotes::Paired };
-        let respects_quotes = |it: &LayoutTrial| it.stray_quotes <= most;
+        // Fields may have quotes of their own. So those choose only a delimiter that explains them all, and none if the usual one
+        // leaves whole pairs.
+        let may_be_text =
+            trials.iter().any(|it| it.layout.dialect.delimiter == first && it.stray_quotes == StrayQuotes::Paired);
+        let respects_quotes = |it: &LayoutTrial| may_be_text || it.stray_quotes == StrayQuotes::None;
         let tests: [&dyn Fn(&LayoutTrial) -> bool; 5] =
             [&fits, &|it| it.layout.width(options) > 1, &|it| it.is_even, &names_columns, &respects_quotes];
         for test in tests {

@@ -85,6 +85,9 @@ pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, set
     if !shows_rights || now.access.is_superuser(settings.role) {
         return Ok(());
     }
+    if let Some(name) = now.access.name_of(settings.role) {
+        former_role_name(name, &then.access, &now.access)?;
+    }
     let both = [&then.access, &now.access];
     let [old, new] = both.map(|it| it.objects().filter(|it| shows_schemas && !matches!(it, Object::Relation(_))));
     let lasting = Vec::from_iter(new);

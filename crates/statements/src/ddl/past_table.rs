@@ -175,8 +175,9 @@ impl PastStatement<'_> {
                 self.check_cloneable(table).await?;
                 let snapshot = self.workspace.snapshot().await?;
                 self.workspace.note_read(table, &snapshot)?;
-                let known_as = snapshot.catalog().tables.get(&table.id).map_or(&table.name, |it| &it.name).clone();
                 let read_at = snapshot.lsn();
+                let snapshot = self.workspace.newer_snapshot().unwrap_or(snapshot);
+                let known_as = snapshot.catalog().tables.get(&table.id).map_or(&table.name, |it| &it.name).clone();
                 drop(snapshot);
                 let (held, kept) = self.hold().await?;
                 let origin = self.read(kept.checkpoint, Some(held)).await?;
@@ -344,7 +345,7 @@ impl PastStatement<'_> {
             WriteStep::Ddl(ddl, truncated) => ddl.target() == Some(&table.name) || *truncated == Some(table.id),
         };
         // It may have been altered under another name.
-        let committed = self.workspace.snapshot().await?;
+        let committed = self.workspace.newer_snapshot().unwrap_or(self.workspace.snapshot().await?);
         let is_altered = committed.catalog().tables.get(&table.id).is_some_and(|it| it.schema != table.schema);
         if Ddl::is_alias(table.id)
             || is_altered && self.workspace.writes().has_ddl()
