@@ -504,6 +504,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-684: Two inch marks make a load divide a file of tabs at its commas](bugs/a-684-inch-marks.md)
 - [A-685: A view of `enabled_roles` shows a dropped namesake's past rows](bugs/a-685-enabled-roles-of-a-namesake.md)
 - [A-686: A parameter between a `VARCHAR` and a `CHAR` ignores the former's spaces (open)](bugs/a-686-a-range-of-varchar-and-char.md)
+- [A-680: Two splits of every tablet fail an open transaction (open)](bugs/a-680-splits-pass-for-a-truncation.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

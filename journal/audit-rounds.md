@@ -2,6 +2,57 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The eighteenth round
+
+Three independent testers, all models, tried `f34dcdc8`. Each checker caught a planted fault.
+
+| part | what ran | found |
+|---|---|---|
+| Transactions, loads and DDL | 437,000 requests through 230 faults, with default settings, a source, views and 47 backups; 4,587 transactions and races beside PostgreSQL | A-500 to A-511 |
+| Drivers, poolers, dbt, files and Kafka | 56,000 writes through PgBouncer and 26 faults; 99,000 transactions through Debezium and some 157 faults and events; 666 loads | A-520 to A-526 |
+| Restores, rights, secrets and erasure | 96,000 requests through 31 restores and 101 other faults; 21,000 statements on rights beside PostgreSQL | A-540 to A-546 |
+
+No run under faults lost an acknowledged write, but six finds lose rows with no fault. The first tester judged 79 promises, of which 16 were broken, and did not check the other 156.
+
+Seven others attacked fixes of which they had written none.
+
+| fixes | found | only read, or left out |
+|---|---|---|
+| The last round's, of sources, stores, loads and backups | A-560 to A-565 | A-301, A-342, A-352, A-355, A-356, A-438 to A-440 |
+| Transactions, lists and undo | A-580 to A-584 | H-42 to H-45 |
+| Kafka sources | A-600 to A-604 | A-420, A-422 to A-428, A-521, A-522, Y-57, Y-58, Y-60 |
+| Copies, comparisons and owners | A-620 to A-623 | A-544 |
+| Checkpoints, disks and budgets | A-640 to A-643 | A-357, F-112, H-46, H-47, K-200, K-201, T-10 |
+| The attempt at K-24 | A-660 to A-663 | Five voters |
+| The later fixes of transactions | A-680 to A-686 | A-509, A-562 |
+
+A-683 is meant: a `LOCK` that is rolled back to a savepoint still counts as a read, since its client may have kept the rows.
+A-540, A-543, A-546, A-564 and the fixes of A-600 and later have not been attacked.
+
+| script | build | seed | faults | operations | result |
+|---|---|---|---|---|---|
+| `netfaults.py --default-history` | `f34dcdc8` | 18001 | 23 | 66,142 | passed |
+| The same, upgraded from `1cfe6aed` | `f34dcdc8` | 18003 | 18 | 62,286 | The ending took its table for one of data version 15. |
+| The same, once that was mended | `f34dcdc8` | 18003 | 26 | 50,752 | passed |
+| `netfaults.py --default-history` | `98796e25` | 966001 | 29 | 52,291 | passed |
+| `zones.py` | `98796e25` | 966002 | 13 | 88,747 | passed |
+
+These leads have no case:
+
+- An open insert loses a value across `ADD b`, `UPDATE … SET b = a` and `DROP a`, if those are separate transactions. It counts as having come just before the drop.
+- A transaction that has copied a table, and deletes from it after another's `TRUNCATE` and `INSERT`, removed rows that it had not copied. That was before the fix of A-584.
+- A `SELECT` after a write of no rows is not a migration's read.
+- A repeatable clone shows a column that another has replaced since the snapshot.
+- Four repeatable transactions got `40001` for an unreachable delta node after their first answer.
+- `UNDROP` gets `40001` after an unrelated rename of a schema, and in the transaction that renames its own.
+- `$1 BETWEEN SYMMETRIC` a `REAL` and a `NUMERIC` misses rows for `1e-05`.
+- `CREATE TABLE IF NOT EXISTS` with a sequence's name gets `42P07`.
+- `silt restore --from`, killed after its copy, asks for `silt up`, where the manual says to run it again.
+- Erased values stay in a restore's saved state and a dropped view's saved rollup, apparently until the next sweep.
+- A column from Kafka that becomes `TEXT` keeps Debezium's spelling, such as `1.0E7`.
+- A row that MySQL got just before `DROP TABLE` is missing when its source stops.
+- A log node that restarted just before its leader was cut off stayed below its floor for 20 s.
+
 ## The seventeenth round
 
 Three independent testers, all models, tried `b0f37f44`. Each checker caught a planted fault. The machine's load was 125 to 340.

@@ -1,9 +1,9 @@
-"""Repeatable clones and locks, inch marks, a dropped namesake and a range of strings: A-681 to A-686."""
+"""Splits, repeatable clones and locks, inch marks, a dropped namesake and a range of strings: A-680 to A-686."""
 
 import subprocess
 from pathlib import Path
 
-from harness import SILT, Cluster, case, outcome
+from harness import SILT, Cluster, case, outcome, until
 
 SMALL = "--query-memory", "1GiB", "--delta-memory", "1GiB"
 REPEATABLE = "BEGIN ISOLATION LEVEL REPEATABLE READ"
@@ -119,3 +119,34 @@ def a_parameter_before_between_keeps_the_spaces_of_a_varchar():
 @case
 def a_parameter_before_between_keeps_the_spaces_of_a_varchar_control():
     between("%s BETWEEN v AND v")
+
+
+def beside_splits(split_rows):
+    with Cluster(*SMALL, "--set", f"fold.split_rows={split_rows}") as cluster:
+        inserts, updates, b = cluster.connect(0), cluster.connect(0), cluster.connect(1)
+        b.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 1), (2, 2)")
+        tablets = lambda: b.execute("SELECT count(*) FROM silt.tablets").fetchone()[0]
+        for statement in "BEGIN", "INSERT INTO t VALUES (3, 3)", "SELECT n FROM t WHERE k = 3":
+            inserts.execute(statement)
+        updates.execute("BEGIN; UPDATE t SET n = 5 WHERE k = 1")
+        b.execute("INSERT INTO t VALUES (99, 99)")
+        updates.execute("DELETE FROM t WHERE k = 2")
+        for rows in 300, 30000:
+            before = tablets()
+            b.execute(f"INSERT INTO t SELECT g, g FROM generate_series(100, {rows}) g")
+            b.execute("CHECKPOINT")
+            if split_rows < rows:
+                due = before + (6 if rows == 300 else 8)
+                until(lambda due=due: b.execute("CHECKPOINT") and tablets() >= due, 120)
+        got = [outcome(db, "COMMIT") for db in (inserts, updates)]
+        assert got == ["COMMIT"] * 2, f"nobody touched their rows or ran DDL, but after two rounds of splits the commits gave {got}"
+
+
+@case
+def splits_abort_no_transaction():
+    beside_splits(100)
+
+
+@case
+def splits_abort_no_transaction_control():
+    beside_splits(4000000)
