@@ -18,3 +18,5 @@
 **Cost.** The source commits nothing until a later change of that table comes, or for ten seconds. If such changes have over 16 MB, or come further apart, rows can still go back for a while. An incremental snapshot has none of this.
 
 **Tests.** The cases of A-522 in `tests/bugs/cases.txt`.
+
+The case of rows that trade keys was counted as fixed, and then broke in a whole run at a load of over 200. So that part is open too.

@@ -19,3 +19,5 @@ Worse, a change that the crash had lost was dropped for good if it came again be
 Where Kafka has already deleted records of that stretch, the partition's own mark still decides.
 
 **Tests.** The cases of Y-55 in `tests/bugs/cases.txt`.
+
+**What may be left.** An independent test of the fix, by a model, saw rows go back after crashes of Connect in both of its runs with 101 topics. Their final rows were right. It had no control. Its guess is that after a restart, a repeat in a partition's tail is recalled as its key's latest change.

@@ -214,6 +214,8 @@ impl SendingTable {
                     sign::SEEN | sign::GONE | sign::DROPPED | sign::ONLY_IN_SNAPSHOTS
                 }
                 (false, false) => (*signs | sign::GONE | sign::DROPPED) & !sign::DOUBTFUL_IN_OLDER_ROWS,
+                // The snapshot may be of only some rows.
+                (true, true) if *signs & sign::DROPPED != 0 => sign::SEEN | sign::DOUBTFUL_IN_OLDER_ROWS,
                 (true, true) => (*signs | sign::SEEN) & !(sign::GONE | sign::DROPPED),
                 (true, false) if *signs & sign::GONE != 0 => {
                     sign::SEEN | sign::SEEN_IN_CHANGES | sign::DOUBTFUL_IN_OLDER_ROWS

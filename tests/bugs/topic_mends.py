@@ -1,0 +1,135 @@
+"""Snapshots that mend too little, compressed rows and shared topics, with a real Debezium: A-600 to A-604."""
+
+import json
+import threading
+
+from debezium_cases import after, captured
+from harness import case, happens, outcome, until
+from source_debezium import LARGE_TEXT
+from source_kafka_unsent import TABLE, following
+from sources import rows, state
+from topic_alarms import alter, expect_right_or_told, restart_task
+
+
+def ask(it, kind, only=None):
+    asked = {"type": kind, "data-collections": ["public.t"]}
+    if only:
+        asked["additional-conditions"] = [{"data-collection": "public.t", "filter": only}]
+    it.owner.execute("INSERT INTO signals VALUES (random(), 'execute-snapshot', %s)", [json.dumps(asked)])
+
+
+def mend_incrementally(is_busy):
+    script = f"CREATE TABLE t (id int PRIMARY KEY, body text, n int); INSERT INTO t SELECT id, 'old' || {LARGE_TEXT}, 0 FROM generate_series(1, 5) id"
+    with following(script) as it:
+        it.run("SELECT", alter("ADD body2 text") + f"; UPDATE t SET body2 = 'new' || {LARGE_TEXT}", alter("DROP body", "RENAME body2 TO body"))
+        it.expect_told("t.body may be wrong")
+        stop = threading.Event()
+
+        def write():
+            with it.origin.connect() as writer:
+                while is_busy and not stop.wait(0.002):
+                    writer.execute("UPDATE t SET n = n + 1 WHERE id = 1")
+
+        (thread := threading.Thread(target=write)).start()
+        try:
+            ask(it, "incremental")
+            until(lambda: outcome(it.client, "SELECT left(body, 3) FROM t WHERE id = 5") == [("new",)], 60, "the snapshot")
+        finally:
+            stop.set()
+            thread.join()
+        it.run("SELECT")
+        happens(lambda: not state(it.client)[1], 15)
+        expect_right_or_told(it, "id, left(body, 3)")
+
+
+@case
+def an_update_that_lacks_a_doubted_value_does_not_end_the_warning():
+    mend_incrementally(True)
+
+
+@case
+def an_update_that_lacks_a_doubted_value_does_not_end_the_warning_control():
+    mend_incrementally(False)
+
+
+def return_in_a_snapshot(*between):
+    with following(TABLE) as it:
+        it.run("SELECT", alter("DROP a"))
+        it.owner.execute(alter("ADD a int"))
+        it.run(*between)
+        ask(it, "incremental", "id = 1")
+        until(lambda: outcome(it.client, "SELECT a FROM t WHERE id = 1") == [(None,)], 60, "the snapshot")
+        it.run("SELECT")
+        expect_right_or_told(it, "id, a")
+
+
+@case
+def a_column_that_returns_in_a_snapshot_of_some_rows_is_told_of():
+    return_in_a_snapshot()
+
+
+@case
+def a_column_that_returns_in_a_snapshot_of_some_rows_is_told_of_control():
+    return_in_a_snapshot("SELECT")
+
+
+ROUTED = {"transforms": "r", "transforms.r.type": "org.apache.kafka.connect.transforms.RegexRouter", "transforms.r.regex": r"db\.public\.t\d", "transforms.r.replacement": "db.public.t"}
+
+
+def add_one_by_one(first_row):
+    with following(f"{TABLE}; CREATE TABLE t2 (LIKE t INCLUDING ALL)", ROUTED) as it:
+        it.run(first_row, alter("ADD x int"), "INSERT INTO t2 (id) VALUES (1001)", "ALTER TABLE t2 ADD x int; INSERT INTO t2 (id) VALUES (1002)")
+        assert rows(it.client, "t") == rows(it.owner, "(TABLE t UNION ALL TABLE t2) v")
+        assert not happens(lambda: state(it.client)[1], 8), f"the rows are right, but it is {state(it.client)}"
+
+
+@case
+def a_column_that_is_added_to_shards_one_by_one_raises_no_alarm():
+    add_one_by_one("SELECT")
+
+
+@case
+def a_column_that_is_added_to_shards_one_by_one_raises_no_alarm_control():
+    add_one_by_one("INSERT INTO t2 (id) VALUES (1000)")
+
+
+def array_beside_texts(repeats):
+    """Each text is compressed to some 500 bytes, so PostgreSQL moves out the array of 600."""
+    every = ", ".join(f"'{a}{b}'" for a in "ABCDEFGHIJKLMNOP" for b in "ABCDEFGHIJKLMNOP")
+    some = "(SELECT array_agg(c) FROM (SELECT c FROM unnest(enum_range(NULL::country)) c ORDER BY md5(c::text) LIMIT 150) v)"
+    text = f"(SELECT repeat(string_agg(md5(x::text), ''), {repeats}) FROM generate_series(1, 15) x)"
+    script = f"""CREATE TYPE country AS ENUM ({every}); CREATE TABLE t (id int PRIMARY KEY, n int, ships_to country[], a text, b text, c text);
+        INSERT INTO t SELECT 1, 0, {some}, {text}, {text}, {text}"""
+    with captured(script) as (owner, client, _):
+        after("UPDATE t SET n = 1", owner, client, "(SELECT n, cardinality(ships_to) FROM t) v")
+
+
+@case
+def an_update_keeps_an_array_beside_compressed_texts():
+    array_beside_texts(4)
+
+
+@case
+def an_update_keeps_an_array_beside_compressed_texts_control():
+    array_beside_texts(1)
+
+
+def snapshot_one_shard(is_restarted):
+    with following(f"{TABLE}; CREATE TABLE t2 (LIKE t INCLUDING ALL)", ROUTED) as it:
+        it.run("INSERT INTO t2 (id) SELECT generate_series(1001, 1050)")
+        if is_restarted:
+            restart_task(it)
+        ask(it, "blocking")
+        is_told = happens(lambda: state(it.client)[1], 20)
+        assert rows(it.client, "t") == rows(it.owner, "(TABLE t UNION ALL TABLE t2) v")
+        assert not is_told, f"the rows are right, but it is {state(it.client)}"
+
+
+@case
+def a_whole_snapshot_of_one_shard_raises_no_alarm():
+    snapshot_one_shard(True)
+
+
+@case
+def a_whole_snapshot_of_one_shard_raises_no_alarm_control():
+    snapshot_one_shard(False)
