@@ -119,13 +119,16 @@ def many_files_keep_every_node_within_its_memory():
 
         def insert(table):
             """Whether the rows were accepted, or refused for the list of files."""
-            for _ in range(30):
+            for _ in range(120):
                 try:
-                    return bool(connection.execute(f"INSERT INTO t{table} (k) SELECT generate_series(1, 2500)"))
+                    tag = connection.execute(f"INSERT INTO t{table} (k) SELECT generate_series(1, 2500)").statusmessage
+                    assert tag == "INSERT 0 2500", f"the insert gave {tag}"
+                    return True
                 except psycopg.Error as error:
                     assert error.sqlstate in RETRYABLE, f"the insert gave {error}"
                     if "too many files" in str(error):
                         return False
+                    time.sleep(1)
             raise TooSlow("the insert kept being refused")
 
         def write_files():

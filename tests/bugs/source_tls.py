@@ -123,6 +123,7 @@ def mysqls_whole_password_goes_only_to_a_verified_server():
             assert "sslrootcert" in refusal(client, f"CREATE SOURCE s FROM MYSQL '{url}' FOR ALL TABLES")
             client.execute(f"CREATE SOURCE s FROM MYSQL '{url}?sslmode=verify-ca&sslrootcert={origin.dir}/data/ca.pem' FOR ALL TABLES")
             origin.expect_mirror(client, "t")
+            assert "once it restarts" in refusal(client, f"CREATE SOURCE other FROM MYSQL '{url}' FOR ALL TABLES")
             origin.restart("--tls-version=")
             client.execute(f"ALTER SOURCE s CONNECTION '{url}?sslmode=disable'")
             assert "once it restarts" in refusal(client, f"CREATE SOURCE other FROM MYSQL '{url}' FOR ALL TABLES")
