@@ -1,6 +1,6 @@
 """Pairs of histories that leave different rows, and for which a real Debezium writes the same records.
 
-No reader of the topic can be right for both, so each pair proves that an open bug has no fix. If a later Debezium tells them
+No reader of that table's topic can get the rows right for both. All are of PostgreSQL. If a later Debezium tells them
 apart, its case fails. Keys, headers, schemas and payloads are all compared. Clocks are left out, and positions, transactions and
 runs are compared by their order, since a wait or a write to another table can give them any other values.
 """
@@ -165,7 +165,8 @@ def a_repeated_snapshot_looks_like_one_of_some_rows_control():
             pass
         condition = {"data-collection": "public.t", "filter": "SELECT * FROM t WHERE id <> 2"}
         asked = {"type": "blocking", "data-collections": ["public.t"], "additional-conditions": [condition]}
-        it.run(f"INSERT INTO signals VALUES ('1', 'execute-snapshot', '{json.dumps(asked)}')", 5)
+        # The transaction is longer than Debezium's queue, so the stream pauses before it has seen a commit.
+        it.run(f"INSERT INTO signals VALUES ('1', 'execute-snapshot', '{json.dumps(asked)}'); CREATE TABLE other AS SELECT generate_series(1, 30000)", 5)
         it.run("INSERT INTO t VALUES (4, 4)", 6)
 
     expect_twins(crash, ask_for_some_rows)
