@@ -588,6 +588,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-524: A last column that is renamed and retyped is null in older rows](bugs/a-524-rename-with-a-new-type.md)
 - [A-525: Some constant defaults reach older rows wrongly](bugs/a-525-constant-defaults.md)
 - [A-526: A key's last transaction from MySQL is written again after a crash of Connect](bugs/a-526-last-transaction-is-repeated.md)
+- [A-600 to A-604: gaps and false alarms in the fixes of Y-61, Y-63, A-429 and A-520](bugs/a-600-gaps-in-counts-and-doubts.md)
 - [A-430: A copy of the store that has half of a file is taken for whole](bugs/a-430-half-a-file.md)
 - [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)
 - [A-432: A `REVOKE` does not hold in the past of a view that reads `information_schema`](bugs/a-432-rights-in-information-schema.md)

@@ -27,6 +27,11 @@ for each connector's name, and a record is a repeat only if its commit time is o
 **Waiting for quiet partitions.** A record is taken once every other partition has a later one, or has been found empty by a fetch that began after it
 arrived. A producer can still deliver an earlier change later than that. If its key has moved just then, the recent keys drop it, and a large value that only it had is missed.
 
+## The random test
+
+`tests/bugs/source_debezium_random.py` uses a real Debezium on PostgreSQL. On `1cfe6aed` it fails at its first step, a new partition. With the steps of both its cases, it held for the new seeds 7101 to 7104:
+54 steps and about seven minutes each, before the fixes of A-600 to A-604. It has no restores, renames or later snapshots, and too few keys to need a look-up.
+
 ## Leads
 
 | lead | outcome |

@@ -1,10 +1,12 @@
 # Y-53, Y-54 and Y-56: what a topic does not show
 
-Found by a model, in a review of the limits in the manual. **All three are open, and the topic cannot give the right rows.** Their cases are in `tests/bugs/source_kafka_unsent.py`.
+Found by a model, in a review of the limits in the manual. **All three are open.** Their cases are in `tests/bugs/source_kafka_unsent.py`.
 
 **The proof** is the same for each. Two histories leave different rows in the database, and Debezium writes the same records to the table's topic for both. A source has only those records, so it is wrong for one of the two.
 `tests/bugs/topic_twins.py` runs each pair through Debezium 3.8, and compares keys, headers, schemas and payloads. It leaves out clocks, and compares positions, transactions and run ids by their order:
 waits and writes to other tables can give the harmless history the same gaps.
+
+That shows only that a reader of that table's topic, from PostgreSQL, cannot get the rows right in both. It says nothing of other topics or of MySQL. And a source could warn in both: where it is silent, that is a trade against false alarms.
 
 | id | the history that Silt gets wrong | its twin, which Silt gets right |
 |---|---|---|
@@ -13,12 +15,9 @@ waits and writes to other tables can give the harmless history the same gaps.
 | Y-56 | A publication of `(id, a, z)` is set to `(id, b, z)`. | `a` is renamed to `b`. |
 
 **Y-53: rows that go before Debezium begins anew stay.** Removing what the snapshot lacks would lose the twin's rows. So the source counts them, and `error` says how many. That costs one scan.
-A first twin failed: a signal from a file gave the snapshot the position of the one before. A blocking snapshot has the stream's position, and a signal from a table moves that.
+A first twin failed: a signal from a file gave the snapshot the position of the one before. A blocking snapshot has the stream's position, and a signal from a table moves that. Its transaction must be long, or Debezium may see its commit first, which the records show.
 
 **Y-54: the restore is missed.** The records have rising positions and times, and no timeline. Ids of transactions need not go back, and they do go back after any long transaction.
 Only the server could tell, and a direct source asks it.
 
 **Y-56: the new column gets the other's values.** It is noticed if a snapshot has had both columns. Refusing to follow renames would trade it for [a false alarm at each](a-346-column-sent-in-place-of-another.md).
-
-**What that does not show,** by an independent review, by a model. It covers one table's topic, PostgreSQL, and one configuration of the connector. Y-53's pair differs in the topic of signals, and equal gaps between positions are argued and not compared.
-Nor does it rule out a warning or a stop in both histories. Staying silent is our choice, since the harmless history of each pair is everyday use.

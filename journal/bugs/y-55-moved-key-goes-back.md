@@ -15,6 +15,8 @@ Worse, a change that the crash had lost was dropped for good if it came again be
 | Remember more keys | It only moves the limit. |
 | **Read the topic backwards** | It costs nothing until old changes come for keys that have been forgotten. |
 
+A first version still trusted the keys that are read back after a restart. An independent test saw rows go back, since those records may be repeats themselves. They no longer prove a change to be new.
+
 **Cost.** If a partition is idle or new during such a repeat, the repeated stretch is read again for each 100,000 records, and the source's other tables wait. Those keys take up to 9 MB until the table's next new change.
 Where Kafka has already deleted records of that stretch, the partition's own mark still decides.
 

@@ -1,6 +1,6 @@
 # Y-62: A column that takes the name of its dropped neighbor shows that one's values
 
-**Found by** a model, by reading the fix of [A-421](a-420-gaps-in-kafka-warnings.md). **It is open, and the topic cannot give the right rows.**
+**Found by** a model, by reading the fix of [A-421](a-420-gaps-in-kafka-warnings.md). **It is open.** PostgreSQL's records in that topic cannot give the right rows.
 
 **How it shows.** A table `(id, a, cents)` gets `DROP a` and `RENAME cents TO a`, with no change between. Older rows keep the old `a`, and there is no `error`.
 

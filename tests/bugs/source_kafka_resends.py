@@ -154,6 +154,16 @@ def copies_of_random_topics_with_crashes_retries_and_moves_are_right():
         assert not wrong, f"the copies of seeds {wrong} are wrong"
 
 
+def crowded(broker, cluster):
+    """The tables of a source share its memory, so with these a few thousand keys are very many."""
+    it = Followed(broker, cluster)
+    for table in range(30):
+        broker.create(f"u{table}")
+        it.client.execute(f"CREATE TABLE u{table} (id int PRIMARY KEY)")
+        it.alter(f"ADD TOPIC 'u{table}'")
+    return it
+
+
 def many_keys(numbers, partition):
     return [sent(at, partition, at) for at in numbers]
 
@@ -162,12 +172,7 @@ def many_keys(numbers, partition):
 def a_lost_change_is_taken_though_its_key_moves_and_very_many_are_sent_again():
     """Y-55"""
     with Broker() as broker, Cluster() as cluster:
-        it = Followed(broker, cluster)
-        # The tables of a source share its memory, so with these a few thousand keys are very many.
-        for table in range(30):
-            broker.create(f"u{table}")
-            it.client.execute(f"CREATE TABLE u{table} (id int PRIMARY KEY)")
-            it.alter(f"ADD TOPIC 'u{table}'")
+        it = crowded(broker, cluster)
         broker.send(TOPIC, sent(1, 1, 1, note="old"), sent(2, 0, 2, note="old"), sent(4, 0, 2, "d"), *many_keys(range(5, 6000), 0))
         until(lambda: state(it.client) == ("following", None) and outcome(it.client, "SELECT max(id) FROM t") == [(5999,)])
         for _ in "first", "repeated":
@@ -213,3 +218,17 @@ def a_transaction_of_mysql_that_is_sent_again_takes_effect_once():
         # A replica has taken over, and its log has another change of the transaction at that place.
         it.take(logged(200, 1, "u", "three"))
         it.expect_of_a_copy_too((1, "three"))
+
+
+@case
+def a_restart_amid_very_many_repeats_takes_none_of_them():
+    """Y-55"""
+    with Broker() as broker, Cluster() as cluster:
+        it = crowded(broker, cluster)
+        changes = [sent(1, 0, 1, note="a"), sent(2, 0, 1, note="b"), sent(3, 0, 1, note="c")]
+        broker.send(TOPIC, *changes, *many_keys(range(5, 6000), 0))
+        until(lambda: state(it.client) == ("following", None) and outcome(it.client, "SELECT max(id) FROM t") == [(5999,)])
+        it.take(changes[0])
+        it.alter("RESUME")
+        it.take(changes[1])
+        assert not happens(lambda: outcome(it.client, "SELECT note FROM t WHERE id = 1") != [("c",)], 3), "the row has gone back"

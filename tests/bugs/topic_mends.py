@@ -1,4 +1,4 @@
-"""Snapshots that mend too little, compressed rows and shared topics, with a real Debezium: A-600 to A-604."""
+"""Snapshots of busy tables and of shared topics, and rows that PostgreSQL compresses, with a real Debezium."""
 
 import json
 import threading

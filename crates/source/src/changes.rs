@@ -206,8 +206,9 @@ impl MirrorChanges {
 
     /// `old_row` has the bytes of each value that the row had.
     fn check_truly_null(&self, column: usize, old_value: &[u8], old_row: impl Iterator<Item = usize>) -> Result<()> {
-        // A larger value may have been compressed, and so have stayed in the row.
-        let kept_bytes: usize = old_row.map(|bytes| bytes.min(old_value.len())).sum();
+        // A far larger value stays in the row only if it compresses to less than this one.
+        let kept_bytes: usize =
+            old_row.map(|bytes| if bytes <= 2 * old_value.len() { bytes } else { old_value.len() }).sum();
         let is_likely_null = usually_has_stand_in(self.origin.columns[column].held_as)
             && old_value.len() <= SURELY_LARGE_BYTES
             && kept_bytes <= CROWDED_ROW_BYTES;

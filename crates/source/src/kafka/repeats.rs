@@ -145,6 +145,8 @@ pub(super) struct TakenChanges {
     /// By log, until that has a new change.
     found: BTreeMap<u32, LookedUpKeys>,
     may_recall: bool,
+    /// The partitions' marks at the recall. What that read may have been repeats, so it proves no earlier change to be new.
+    recalled_marks: Vec<ChangeVersion>,
     has_all_rows: bool,
     /// Whether it has taken records and has no marks, as after an upgrade.
     lacks_marks: bool,
@@ -195,6 +197,7 @@ impl TakenChanges {
             recent,
             found: BTreeMap::new(),
             has_all_rows: facts.has_all_rows,
+            recalled_marks: Vec::new(),
             may_recall: facts.has_passed_records,
             lacks_marks: facts.has_passed_records && marks.is_empty(),
             coming_truncation: facts.truncation.filter(|it| !marks.contains_key(&(TRUNCATES, it.log))),
@@ -349,9 +352,13 @@ impl TakenChanges {
 
     fn judge_change(&self, key: u64, stamp: &RecordStamp, reader: &PartitionReader) -> RecordVerdict {
         let version = &stamp.version;
+        let is_unsure = || self.recalled_marks.iter().any(|mark| precedes(version, mark));
         match self.recent.get(key) {
-            Some(last) => return self.judge_after(last, stamp),
-            None if self.recent.reaches(version) => return RecordVerdict::New,
+            Some(last) => match self.judge_after(last, stamp) {
+                RecordVerdict::New if last.log == version.log && is_unsure() => {}
+                verdict => return verdict,
+            },
+            None if self.recent.reaches(version) && !is_unsure() => return RecordVerdict::New,
             None if self.may_recall && !self.recent.has_forgotten => return RecordVerdict::NeedsRecall,
             None => {}
         }
@@ -538,6 +545,7 @@ impl TakenChanges {
     pub fn forget(&mut self, log: u32) {
         self.remove_marks(|(_, own)| own == log);
         self.found.remove(&log);
+        self.recalled_marks.retain(|mark| mark.log != log);
         self.recent = RecentKeys { capacity: self.recent.capacity, ..RecentKeys::default() };
         self.marks.range((0, 0)..).for_each(|(_, mark)| self.recent.raise_floor(&mark.version));
         self.may_recall = false;
@@ -589,6 +597,9 @@ impl TakenChanges {
             }
         }
         self.may_recall = false;
+        if !self.lacks_marks {
+            self.recalled_marks = self.marks.range((0, 0)..).map(|(_, mark)| mark.version).collect();
+        }
         self.lacks_marks = false;
     }
 }

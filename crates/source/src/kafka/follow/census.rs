@@ -26,7 +26,8 @@ impl TopicFollower<'_> {
         let last_task_run = std::mem::replace(&mut since_restart.task_run, task_run);
         if version.is_snapshot && stamp.is_of_one_read {
             let may_dispel = since_restart.unsent_rows > 0 && !since_restart.has(stamp);
-            let is_of_new_task_run = ![0, task_run].contains(&last_task_run) && !since_restart.has(stamp);
+            let is_of_new_task_run =
+                ![0, task_run].contains(&last_task_run) && !since_restart.has(stamp) && !taken.has_other_tables(stamp);
             // Each of several connectors sends only its own rows.
             if (may_dispel || taken.may_begin_anew(stamp, is_of_new_task_run))
                 && (!taken.has_other_tables(stamp) || taken.has_only_log(version.log))
@@ -64,14 +65,16 @@ impl TopicFollower<'_> {
         let FollowedTopic { records, columns, since_restart, since_doubt, readers, .. } = &mut self.topics[place];
         let readers = &self.readers[readers.clone()];
         if since_restart.is_due {
-            let sent_rows = since_restart.sent_rows(&mut self.cluster, &table.origin, records, readers).await?;
+            let sent_rows = since_restart.sent_rows(&mut self.cluster, &table.origin, records, readers, &[]).await?;
             since_restart.conclude(sent_rows.map_or(since_restart.unsent_rows, |sent| table_rows.saturating_sub(sent)));
         }
         if since_doubt.is_ready() {
             // A doubt must end with its snapshot, so where keys cannot be told apart, each record counts as a row.
             let mut sent_rows = None;
             if since_doubt.is_small() && since_doubt.records() >= table_rows {
-                sent_rows = since_doubt.sent_rows(&mut self.cluster, &table.origin, records, readers).await?;
+                let doubted =
+                    Vec::from_iter((0..table.origin.columns.len()).filter(|&it| columns.doubts_older_rows(it)));
+                sent_rows = since_doubt.sent_rows(&mut self.cluster, &table.origin, records, readers, &doubted).await?;
             }
             since_doubt.conclude(table_rows.saturating_sub(sent_rows.unwrap_or(since_doubt.records())));
             if since_doubt.unsent_rows == 0 {

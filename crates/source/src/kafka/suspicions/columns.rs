@@ -117,7 +117,7 @@ impl ColumnSuspicions {
         }
         own.take_columns(table, sent, version);
         if !version.is_snapshot && is_postgres(version) {
-            own.compare_with(self.tables.values().filter(|it| it.schema == stamp.schema), is_newcomer);
+            own.compare_with(table, self.tables.values().filter(|it| it.schema == stamp.schema), is_newcomer);
         }
         let gained = own.signs.iter().zip(former_signs).fold(0, |gained, (new, old)| gained | (new & !old));
         self.has_new_doubt |= gained & sign::DOUBTFUL_IN_OLDER_ROWS != 0;
@@ -214,8 +214,9 @@ impl SendingTable {
                     sign::SEEN | sign::GONE | sign::DROPPED | sign::ONLY_IN_SNAPSHOTS
                 }
                 (false, false) => (*signs | sign::GONE | sign::DROPPED) & !sign::DOUBTFUL_IN_OLDER_ROWS,
-                // The snapshot may be of only some rows.
-                (true, true) if *signs & sign::DROPPED != 0 => sign::SEEN | sign::DOUBTFUL_IN_OLDER_ROWS,
+                (true, true) if *signs & (sign::DROPPED | sign::ONLY_IN_SNAPSHOTS) == sign::DROPPED => {
+                    sign::SEEN | sign::SEEN_IN_CHANGES | sign::DOUBTFUL_IN_OLDER_ROWS
+                }
                 (true, true) => (*signs | sign::SEEN) & !(sign::GONE | sign::DROPPED),
                 (true, false) if *signs & sign::GONE != 0 => {
                     sign::SEEN | sign::SEEN_IN_CHANGES | sign::DOUBTFUL_IN_OLDER_ROWS
@@ -259,7 +260,12 @@ impl SendingTable {
     }
 
     /// A column that a sibling has dropped may have been added again, unless it stands before one that the sibling has kept.
-    fn compare_with<'a>(&mut self, siblings: impl Iterator<Item = &'a Self> + Clone, is_newcomer: bool) {
+    fn compare_with<'a>(
+        &mut self,
+        table: &OriginTable,
+        siblings: impl Iterator<Item = &'a Self> + Clone,
+        is_newcomer: bool,
+    ) {
         for sibling in siblings.clone() {
             let shared = self.places.iter().zip(&sibling.places).filter(|(_, other)| **other > 0);
             let last_shared = shared.map(|(&own, _)| own).max().unwrap_or(0);
@@ -272,10 +278,14 @@ impl SendingTable {
                 }
             }
         }
-        // A new partition may be the first to show a drop.
+        // A new partition may be the first to show a drop. But a shard may have yet to get a column that was added.
         if let Some(latest) = siblings.filter(|_| is_newcomer).max_by_key(|it| it.changed_at) {
-            for (signs, _) in self.signs.iter_mut().zip(&latest.places).filter(|(own, at)| **own == 0 && **at > 0) {
-                *signs = sign::SEEN | sign::GONE;
+            let mut columns = table.columns.iter().zip(&table.topic.columns);
+            let first_record = columns.find(|(it, _)| it.key_place.is_some()).map(|(_, key)| key.added_by);
+            for ((signs, &place), history) in self.signs.iter_mut().zip(&latest.places).zip(&table.topic.columns) {
+                if *signs == 0 && place > 0 && Some(history.added_by) == first_record {
+                    *signs = sign::SEEN | sign::GONE;
+                }
             }
         }
     }

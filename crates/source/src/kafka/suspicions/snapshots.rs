@@ -14,10 +14,11 @@ use silt_core::{Result, TableId};
 use super::StoredNumbers;
 use crate::kafka::batches::KafkaRecord;
 use crate::kafka::cluster::{EARLIEST, KafkaCluster};
-use crate::kafka::envelope::TopicReader;
+use crate::kafka::envelope::{TopicChange, TopicReader};
 use crate::kafka::partition::PartitionReader;
 use crate::kafka::samples::{self, RecordRange};
 use crate::kafka::stamp::{READING_MICROS, RecordKind, RecordStamp, compare_at_best, read_at_micros};
+use crate::postgres::pgoutput::SentValue;
 
 /// So many keys can be told apart.
 const MAX_KEYS: u64 = 100_000;
@@ -153,13 +154,14 @@ impl RowCensus {
         self.rows + self.other_records
     }
 
-    /// How many of the table's rows have had a record, if that can be told.
+    /// How many of the table's rows have had a record with the values of these columns, if that can be told.
     pub async fn sent_rows(
         &self,
         cluster: &mut KafkaCluster,
         table: &OriginTable,
         records: &mut TopicReader,
         readers: &[PartitionReader],
+        columns: &[usize],
     ) -> Result<Option<u64>> {
         let start = |reader: &PartitionReader| self.starts.get(reader.number as usize).map_or(0, |&it| it as i64 - 1);
         let earliest = cluster.offsets_at(&table.topic.name, EARLIEST).await?;
@@ -176,8 +178,13 @@ impl RowCensus {
         let mut rows = 0;
         let keep_latest = |_, record: &KafkaRecord| {
             let stamp = records.stamp(record);
+            let lacks_value = !columns.is_empty()
+                && match records.read(record, &stamp.version) {
+                    Ok(TopicChange::Upsert(row)) => columns.iter().any(|&column| row[column] == SentValue::Unchanged),
+                    _ => false,
+                };
             match (stamp.kind, stamp.key) {
-                _ if is_only_counted(&stamp) => {}
+                _ if lacks_value || is_only_counted(&stamp) => {}
                 (RecordKind::Upsert | RecordKind::Delete, Some(key))
                     if latest.get(&key).is_none_or(|(last, _)| supersedes(&stamp.version, last)) =>
                 {
