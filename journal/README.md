@@ -505,11 +505,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-685: A view of `enabled_roles` shows a dropped namesake's past rows](bugs/a-685-enabled-roles-of-a-namesake.md)
 - [A-686: A parameter between a `VARCHAR` and a `CHAR` ignores the former's spaces (open)](bugs/a-686-a-range-of-varchar-and-char.md)
 - [A-680: Two splits of every tablet fail an open transaction (open)](bugs/a-680-splits-pass-for-a-truncation.md)
-- [A-600: A snapshot ends a warning while a busy row keeps a wrong large value (open)](bugs/a-600-a-busy-row-ends-a-warning.md)
+- [A-600: A snapshot ends a warning while a busy row keeps a wrong large value](bugs/a-600-a-busy-row-ends-a-warning.md)
 - [A-601: A column that returns in a snapshot of some rows gets no warning](bugs/a-601-a-column-returns-in-a-snapshot.md)
 - [A-602: An unchanged array beside compressed texts becomes null](bugs/a-602-an-array-beside-compressed-texts.md)
-- [A-603: A column that shards gain in turn raises a false alarm (open)](bugs/a-603-shards-gain-a-column.md)
-- [A-604: A snapshot of one shard raises a false alarm (open)](bugs/a-604-a-snapshot-of-one-shard.md)
+- [A-603: A column that shards gain in turn raises a false alarm](bugs/a-603-shards-gain-a-column.md)
+- [A-604: A snapshot of one shard raises a false alarm](bugs/a-604-a-snapshot-of-one-shard.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)
@@ -588,7 +588,6 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-524: A last column that is renamed and retyped is null in older rows](bugs/a-524-rename-with-a-new-type.md)
 - [A-525: Some constant defaults reach older rows wrongly](bugs/a-525-constant-defaults.md)
 - [A-526: A key's last transaction from MySQL is written again after a crash of Connect](bugs/a-526-last-transaction-is-repeated.md)
-- [A-600 to A-604: gaps and false alarms in the fixes of Y-61, Y-63, A-429 and A-520](bugs/a-600-gaps-in-counts-and-doubts.md)
 - [A-430: A copy of the store that has half of a file is taken for whole](bugs/a-430-half-a-file.md)
 - [A-431: A renamed reader gets another role's past rows](bugs/a-431-a-renamed-reader.md)
 - [A-432: A `REVOKE` does not hold in the past of a view that reads `information_schema`](bugs/a-432-rights-in-information-schema.md)

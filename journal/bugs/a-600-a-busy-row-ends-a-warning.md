@@ -1,11 +1,11 @@
-# A-600: A snapshot ends a warning while a busy row keeps a wrong large value (open)
+# A-600: A snapshot ends a warning while a busy row keeps a wrong large value
 
 **How it showed.** An independent test of the fixes of Kafka sources, by a model, updated one row throughout an incremental snapshot.
 
-**Cause.** By reading, Debezium leaves such a row out, and its updates lack the value but count as mending it.
+**Cause.** Debezium leaves such a row out, and its updates lack the value but count as mending it.
 
-**Fix.** None has been tried.
+**Fix.** Such an update no longer counts, where keys are told apart.
 
 **Test.** Its cases in `tests/bugs/topic_mends.py`.
 
-**Cost.** None yet.
+**Cost.** Such a table may need a blocking snapshot.

@@ -1,11 +1,11 @@
-# A-603: A column that shards gain in turn raises a false alarm (open)
+# A-603: A column that shards gain in turn raises a false alarm
 
 **How it showed.** An independent test of the fixes of Kafka sources, by a model, had a shard send its first row in between. No release had it.
 
-**Cause.** By reading, the fix of A-429 takes a newcomer to have dropped what its siblings have.
+**Cause.** The fix of A-429 takes a newcomer to have dropped what its siblings have.
 
-**Fix.** None has been tried. A-429 was silent and wrong, so its fix stays.
+**Fix.** That is assumed only of columns that the topic has always had.
 
 **Test.** Its cases in `tests/bugs/topic_mends.py`.
 
-**Cost.** None yet.
+**Cost.** The return of a later column is missed if only a new partition shows it.

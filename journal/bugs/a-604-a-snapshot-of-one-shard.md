@@ -1,11 +1,11 @@
-# A-604: A snapshot of one shard raises a false alarm (open)
+# A-604: A snapshot of one shard raises a false alarm
 
 **How it showed.** An independent test of the fixes of Kafka sources, by a model, asked for one after a restart of Debezium. No release had it.
 
-**Cause.** By reading, the fix of Y-63 compares that table's rows with the whole mirror.
+**Cause.** The fix of Y-63 compares that table's rows with the whole mirror.
 
-**Fix.** None has been tried. Y-63 was silent and wrong, so its fix stays.
+**Fix.** A new run of Debezium begins no count in a shared topic.
 
 **Test.** Its cases in `tests/bugs/topic_mends.py`.
 
-**Cost.** None yet.
+**Cost.** There, Y-63 is noticed only if the snapshot plainly has no position before it.
