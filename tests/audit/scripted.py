@@ -67,7 +67,7 @@ def cuts(cluster, _):
     plan = [(who, "everyone", cluster.nodes) for who in victims] + [("leader", "its peers", logs), ("leader", "its clients", [own, *queries, *deltas])]
     plan += [("delta node", "the log", logs), ("delta node", "the query nodes", [own, *queries])]
     for (who, whom, others), (how, rules) in itertools.product(plan, directions.items()):
-        until(cluster.leader, what="a leader")
+        cluster.leader()  # Every cut begins with one.
         victim = victims[who]()
         gaps = longest_gaps(own, CUT_S, cluster.rules_in_force(rules([victim], [it for it in others if it is not victim])))
         yield max(gaps.values()) < 3, f"a {who} is cut from {whom}, {how}: {gaps}"

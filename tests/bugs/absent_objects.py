@@ -8,13 +8,12 @@ import os
 import pathlib
 import shutil
 import signal
-import socket
 import time
 import types
 
 import disks
 import network
-from harness import Cluster, case, happens, outcome, until
+from harness import Cluster, MissedTrigger, case, happens, outcome, until
 from stores import StoreProxy, attempt, check_whole, cluster_that_has_folded, last_mark, restart_on_a_copy, restart_the_store, running_copy_of_the_store
 
 
@@ -174,7 +173,7 @@ def a_leader_that_moves_does_not_leave_behind_delta_nodes_that_have_yet_to_write
             node.start()
         until(lambda: all(node.is_up() for node in cluster.of("delta")), what="the restart")
         until(lambda: marks.update(name for name in cluster.objects() if name.startswith("line/")) or len(marks) > 6, what="renewals")
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
         for _ in range(10):
             attempt(cluster, "INSERT INTO t VALUES (1)")
@@ -191,8 +190,7 @@ def leader_on_a_copy_while_the_delta_nodes_are_down(checkpoint_interval):
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
         for node in cluster.of("delta"):
             node.kill()
-        copy = running_copy_of_the_store(cluster)
-        proxy.target = copy.ip
+        copy = proxy.move_to_a_fresh_copy()
         in_copy = network.boto3.client("s3", "us-east-1", endpoint_url=f"http://{copy.ip}:9000", aws_access_key_id="silt", aws_secret_access_key="silt")
 
         def is_ahead(marks):
@@ -216,9 +214,7 @@ def a_new_leader_on_the_copy_goes_on_marking_and_comes_back_to_the_original_by_i
     """L-113. Checkpoints are due meanwhile. Without the marks, nothing would show a log that has gone back over those writes."""
     with leader_on_a_copy_while_the_delta_nodes_are_down("2s") as (cluster, proxy, gets_ahead):
         assert gets_ahead(2), "no marks are made while the delta nodes are down"
-        leaders = []
-        until(lambda: leaders.append(cluster.leader()) or leaders[-1], what="a leader")
-        leaders[-1].kill()
+        cluster.leader().kill()
         assert gets_ahead(8), "the new leader makes no marks"
         proxy.target = cluster.store.ip
         for node in cluster.of("delta"):
@@ -231,16 +227,15 @@ def a_new_leader_on_the_copy_goes_on_marking_and_comes_back_to_the_original_by_i
 def a_new_leader_that_spells_the_stores_address_in_another_way_does_not_leave_the_original_behind():
     """L-130."""
     with leader_on_a_copy_while_the_delta_nodes_are_down("1h") as (cluster, _, gets_ahead):
-        leaders = []
-        until(lambda: leaders.append(cluster.leader()) or leaders[-1], what="a leader")
-        for node in set(cluster.of("log")) - {leaders[-1]}:
+        leader = cluster.leader()
+        for node in set(cluster.of("log")) - {leader}:
             node.kill()
             node.endpoint = types.SimpleNamespace(ip="10.77.0.01")
             node.start()
             until(node.is_up, what="the restart")
             node.endpoint = None
         gets_ahead(2)
-        leaders[-1].kill()
+        leader.kill()
         gets_ahead(8)
         check_back_on_the_original(cluster)
 
@@ -252,7 +247,7 @@ def a_leader_that_moves_with_one_delta_node_does_not_leave_the_other_behind():
         proxy = StoreProxy(cluster, *cluster.of("log"), cluster.of("delta")[0])
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)") == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         for number in range(15):
             attempt(cluster, f"CREATE ROLE r{number}")
             time.sleep(1)
@@ -269,10 +264,8 @@ def check_that_one_node_holds_up_a_copy(role):
         until(lambda: attempt(cluster, "CHECKPOINT") == [] and all(node.is_up() for node in cluster.nodes))
         said = lambda: "".join((cluster.dir / f"{node}.log").read_text() for node in cluster.of("log"))
         time.sleep(8)
-        leaders, mark = said().count("the scheduler starts"), last_mark(cluster)
-        proxy.target = running_copy_of_the_store(cluster).ip
-        if last_mark(cluster) > mark:
-            raise RuntimeError("the cluster was not yet idle, so the copy is not fresh")
+        leaders = said().count("the scheduler starts")
+        proxy.move_to_a_fresh_copy()
         until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
         is_named = happens(lambda: f"is not seen by {sound}" in said() or f"what {sound} puts" in said(), 60)
         attempt(cluster, "CHECKPOINT", 10)
@@ -283,7 +276,7 @@ def check_that_one_node_holds_up_a_copy(role):
             attempt(cluster, "CHECKPOINT", 10)
             sound.start()
         if said().count("the scheduler starts") > leaders:
-            raise RuntimeError("the machine is so busy that the leader has changed, and the new one has not heard the objection")
+            raise MissedTrigger("the leader has changed, and the new one may not have heard the objection")
         assert is_named, f"no leader names {sound}"
         proxy.target = cluster.store.ip
         check_folds_with(cluster, cluster.nodes)
@@ -312,7 +305,7 @@ def nodes_that_restart_on_the_original_do_not_stop_for_one_whose_endpoint_has_mo
         other.kill()
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         for node in others:
             node.kill()
         for node in others:
@@ -331,7 +324,7 @@ def a_runner_that_moves_while_the_log_nodes_have_lost_the_store_takes_no_rows_wi
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
         with cluster.rules_in_force(network.both_ways(cluster.of("log"), [cluster.store])):
-            proxy.target = running_copy_of_the_store(cluster).ip
+            proxy.move_to_a_fresh_copy()
             until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
             attempt(cluster, "CHECKPOINT", 20)
         check_whole(cluster, "s3://silt")
@@ -364,7 +357,6 @@ def check_marks_that_land_in_an_empty_store(how_many):
         disk, names = cluster.store.dir, sorted(name for name in cluster.objects() if name.startswith("line/"))[-how_many:]
         marks = {name: cluster.s3.get_object(Bucket="silt", Key=name)["Body"].read() for name in names}
         restart_the_store(cluster, disk.with_name("empty"))
-        until(lambda: socket.socket().connect_ex((cluster.store.ip, 9000)) == 0, what="the store")
         for name, mark in marks.items():
             cluster.s3.put_object(Bucket="silt", Key=name, Body=mark)
         for node in cluster.of("log"):
@@ -404,7 +396,7 @@ def a_load_can_be_retried_if_another_nodes_endpoint_leads_to_a_copy_without_its_
         proxy = StoreProxy(cluster, cluster.of("query")[1])
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)") == [])
         until(lambda: cluster.of("query")[1].is_up() and attempt(cluster, "SELECT count(*) FROM silt.nodes WHERE state <> 'up'") == [["0"]])
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         for id in range(100):
             cluster.s3.put_object(Bucket="audit", Key=f"rows/{id}.csv", Body=f"{id}\n")
         load = lambda: attempt(cluster, "COPY t FROM 's3://audit/rows' (FORMAT csv)", 150)

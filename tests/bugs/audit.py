@@ -7,7 +7,7 @@ import threading
 import time
 from collections import Counter
 
-from harness import case, happens, until
+from harness import MissedTrigger, case, happens, until
 from network import MEMORY_MIB, Cluster, Failed, Session, ask, both_ways, one_way, sh
 
 
@@ -197,21 +197,22 @@ def a_node_that_is_given_another_store_does_not_put_the_clusters_data_there():
     with Cluster(queries=1, settings=["fold.checkpoint_interval=2s", "delta.read_timeout=10s"]) as cluster:
         ip = cluster.of("query")[0].ip
         ask(ip, "CREATE TABLE t (k INT PRIMARY KEY)")
-        stray = next(node for node in cluster.of("log") if node is not cluster.leader())
+        leader = cluster.leader()
+        stray = next(node for node in cluster.of("log") if node is not leader)
         stray.kill()
         stray.store = "s3://silt/mistyped"
         stray.start()
         if not happens(stray.is_up, 15):
             return
         for _ in range(15):
-            if (leader := cluster.leader()) is stray:
+            if (leader := cluster.leader_if_any()) is stray or not stray.is_running():
                 break
             leader and leader.signal(signal.SIGSTOP)
             time.sleep(3)
             leader and leader.signal(signal.SIGCONT)
             time.sleep(1)
         else:
-            raise RuntimeError("it never came to lead")
+            raise MissedTrigger("it lost every election")
         ask(ip, "INSERT INTO t SELECT k FROM generate_series(1, 1000) k")
         time.sleep(8)
         for node in cluster.nodes:

@@ -14,23 +14,25 @@ class Case:
     traits: list
     expected: str  # `holds`, `broken` or `race`.
     verdicts: list = field(default_factory=list)
+    why: str = ""  # This and the output are of the last try.
+    output: str = ""
 
     def result(self):
         """`passed`, `failed` or `skipped`, or None if it has yet to be run, or must be run again.
 
-        Nothing is tried again after a broken assertion, an error or a hang. But it is no evidence of a fix that an open bug's
-        case holds once, since a busy machine can hide a bug. So that fails only if every try holds.
+        Nothing is tried again after a broken assertion, an error or a hang. Only two verdicts are no evidence: a case has seen that
+        it `missed` its trigger, or an open bug's case holds, since a busy machine can hide a bug. Either fails at its third time.
         """
         if not self.verdicts:
             return None
         last = self.verdicts[-1]
         if last in ("lacks", "slow"):
             return "skipped"
-        if self.expected == "race":
+        if self.expected == "race" and last != "missed":
             return "skipped" if last == "error" else "passed"
         if last == self.expected:
             return "passed"
-        return "failed" if last != "holds" or len(self.verdicts) == TRIES else None
+        return None if last in ("holds", "missed") and self.verdicts.count(last) < TRIES else "failed"
 
 
 def rows(file):

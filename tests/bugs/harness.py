@@ -19,6 +19,7 @@ import tempfile
 import time
 import traceback
 import urllib.request
+from pathlib import Path
 
 import psycopg
 
@@ -31,10 +32,21 @@ class TooSlow(Exception):
     """The machine cannot make the load that the case needs, so the case is skipped."""
 
 
+class MissedTrigger(Exception):
+    """The case has seen that its set-up lost a race which it cannot control, and has yet to assert anything. So it is set up again.
+
+    Raise it only for that exact condition, and never for a wait that ran out or an error of Silt's.
+    """
+
+
 def until(condition, seconds=60, what="the condition"):
-    """Waits for a step of the set-up. A case that tests for a hang should assert on `happens` instead."""
-    if not happens(condition, seconds):
-        raise TimeoutError(f"waited {seconds} s for {what}")
+    """Waits for a step of the set-up, and gives its value. A case that tests for a hang should assert on `happens` instead."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {seconds} s for {what}")
+        time.sleep(0.1)
+    return value
 
 
 def happens(condition, seconds):
@@ -44,6 +56,14 @@ def happens(condition, seconds):
             return False
         time.sleep(0.1)
     return True
+
+
+def has_stopped(pid):
+    """Whether a SIGSTOP has taken effect. A thread first ends the call to the disk that it is in."""
+    try:
+        return all(path.read_text().rpartition(") ")[2][0] in "TZ" for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+    except OSError:
+        return False
 
 
 def outcome(connection, statement, parameters=None):
@@ -94,7 +114,8 @@ class Cluster:
         return [node for node in self.status()["nodes"] if role in (None, node["role"])]
 
     def leader(self):
-        return next(node for node in self.nodes("log") if node["leader"])
+        """Waits for one, since a busy machine can cause an election at any time."""
+        return until(lambda: next((node for node in self.nodes("log") if node["leader"]), None), what="a leader")
 
     def connect(self, i=0, user="silt", **options):
         address = self.nodes("query")[i]["sql"]
@@ -148,12 +169,14 @@ def case(function):
 
 
 def verdict_of(function):
-    """One of `holds`, `broken`, `slow` and `error`, and why."""
+    """One of `holds`, `broken`, `slow`, `missed` and `error`, and why."""
     try:
         function()
         return "holds", ""
     except TooSlow as error:
         return "slow", str(error)
+    except MissedTrigger as error:
+        return "missed", str(error)
     except Exception as error:
         traceback.print_exc()
         if isinstance(error, AssertionError) and error.args:

@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import http.client
 import itertools
 import json
 import os
@@ -16,7 +17,7 @@ import urllib.request
 from pathlib import Path
 
 import boto3
-from harness import SILT, until
+from harness import SILT, has_stopped, until
 
 PATIENCE_S = 180
 MEMORY_MIB = 1024
@@ -153,7 +154,7 @@ class Node:
         self.cluster, self.role, self.name, self.machine = cluster, role, name, machine
         self.dir = Path(tempfile.mkdtemp(prefix=f"{name}.", dir=cluster.dir / "disks"))
         self.clock = self.dir.with_name(self.dir.name + ".clock")
-        self.process, self.store, self.endpoint = None, "s3://silt", None
+        self.process, self.store, self.endpoint, self.pauses = None, "s3://silt", None, 0
         self.set_clock(0)
 
     def __repr__(self):
@@ -197,6 +198,28 @@ class Node:
             line = list(map(str, [*self.machine.inside, *([] if line[0] == "env" else [SILT]), *line]))
             self.process = subprocess.Popen(line, env=environment, stdout=log, stderr=log, start_new_session=True)
 
+    def wait_until_it_serves(self):
+        """For a store."""
+
+        def accepts():
+            with socket.socket() as caller:
+                return caller.connect_ex((self.ip, 9000)) == 0
+
+        until(accepts, what=f"{self} to listen")
+
+    @contextlib.contextmanager
+    def paused(self):
+        """Its files do not change meanwhile. Pauses may be nested."""
+        self.signal(signal.SIGSTOP)
+        self.pauses += 1
+        try:
+            until(lambda: has_stopped(self.process.pid), what=f"{self} to pause")
+            yield
+        finally:
+            self.pauses -= 1
+            if not self.pauses:
+                self.signal(signal.SIGCONT)
+
     def signal(self, number):
         if self.is_running():
             self.process.send_signal(number)
@@ -214,7 +237,7 @@ class Node:
     def status(self):
         try:
             return json.loads(self.get("/status"))
-        except OSError:
+        except (OSError, http.client.HTTPException):
             return {"state": "silent", "leader": False}
 
     def is_up(self):
@@ -235,6 +258,7 @@ class Cluster:
         for role, count in [("log", 3), ("delta", deltas), ("query", queries)]:
             self.nodes += [self.node(role, f"{role}-{i + 1}") for i in range(count)]
         self.s3 = boto3.client("s3", "us-east-1", endpoint_url=f"http://{self.store.ip}:9000", aws_access_key_id="silt", aws_secret_access_key="silt")
+        self.store.wait_until_it_serves()
         self.s3.create_bucket(Bucket="audit")
         for node in self.nodes:
             node.start()
@@ -243,7 +267,11 @@ class Cluster:
     def __enter__(self):
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, _, error, __):
+        ended = [node for node in self.everyone if node.process and node.process.poll() not in (None, -signal.SIGKILL)]
+        if error and ended:
+            last_words = (self.dir / f"{ended[0]}.log").read_text(errors="replace").splitlines()[-1:]
+            error.add_note(f"{ended} had ended by themselves, the first with: {''.join(last_words)}")
         for node in self.everyone:
             node.kill()
 
@@ -254,8 +282,12 @@ class Cluster:
     def of(self, role):
         return [node for node in self.nodes if node.role == role]
 
-    def leader(self):
+    def leader_if_any(self):
         return next((node for node in self.of("log") if node.status()["leader"]), None)
+
+    def leader(self):
+        """Waits for one, since a busy machine can cause an election at any time, or hold a status up."""
+        return until(self.leader_if_any, what="a leader")
 
     def set_rules(self, key, rules):
         self.rules[key] = rules

@@ -11,23 +11,17 @@ import disks
 import network
 from absent_objects import check_folds_with, table_in_a_store_with_a_hook, wait_for_checkpoints
 from harness import case, happens, outcome, until
-from stores import StoreProxy, attempt, check_whole, last_mark, running_copy_of_the_store
+from stores import StoreProxy, attempt, check_whole, running_copy_of_the_store
 
 NO_SUCH_KEY = 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"
-
-
-def leader_of(cluster):
-    leaders = []
-    until(lambda: leaders.append(cluster.leader()) or leaders[-1], what="a leader")
-    return leaders[-1]
 
 
 def comes_to_lead(cluster, node):
     """Whether it leads. If not, the leader is paused until there is another."""
     until(lambda: all(other.is_up() for other in cluster.of("log")), what="the log nodes")
-    if (leader := leader_of(cluster)) is not node:
+    if (leader := cluster.leader()) is not node:
         leader.signal(signal.SIGSTOP)
-        leader_of(cluster)
+        cluster.leader()
         leader.signal(signal.SIGCONT)
         time.sleep(2)
     return leader is node
@@ -43,10 +37,7 @@ def one_silent_node_on_the_original(role):
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [] and all(node.is_up() for node in cluster.nodes))
         time.sleep(8)
-        mark = last_mark(cluster)
-        proxy.target = running_copy_of_the_store(cluster).ip
-        if last_mark(cluster) > mark:
-            raise RuntimeError("the cluster was not yet idle, so the copy is not fresh")
+        proxy.move_to_a_fresh_copy()
         until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
         said = lambda: "".join((cluster.dir / f"{node}.log").read_text() for node in cluster.of("log"))
         objection = f"what {sound} puts" if role == "log" else f"what log-. puts in the object store is not seen by {sound}"
@@ -68,15 +59,15 @@ def one_silent_node_on_the_original(role):
 def a_new_leader_keeps_to_an_objection_that_it_has_not_heard():
     """L-150."""
     with one_silent_node_on_the_original("delta") as (cluster, _):
-        leader_of(cluster).kill()
-        leader_of(cluster)
+        cluster.leader().kill()
+        cluster.leader()
 
 
 @case
 def a_new_leader_keeps_to_the_word_of_the_last_which_alone_had_the_original():
     """L-150. That one hands over, since it cannot write."""
     with one_silent_node_on_the_original("log") as (cluster, sound):
-        until(lambda: leader_of(cluster) is not sound, 120, "another leader")
+        until(lambda: cluster.leader() is not sound, 120, "another leader")
 
 
 @case
@@ -102,16 +93,15 @@ def a_deposed_leader_does_not_strike_off_the_objections_of_its_successor():
 
         def cause_an_objection(leader):
             until(lambda: attempt(cluster, "CHECKPOINT") == [])
-            time.sleep(8)  # The copy is fresh only if the cluster is idle.
+            time.sleep(8)
             before = objections_logged(leader)
-            copy = running_copy_of_the_store(cluster, f"copy-for-{leader}")
-            proxy.target = copy.ip
+            proxy.move_to_a_fresh_copy(f"copy-for-{leader}")
             until(lambda: attempt(cluster, "INSERT INTO t VALUES (2)") == [])
             # A successor may have inherited the first objection. That lapses a minute after the old leader is down.
             until(lambda: objections_logged(leader) > before, what="an objection")
 
         until(lambda: all(node.is_up() for node in cluster.nodes))
-        cause_an_objection(deposed := leader_of(cluster))
+        cause_an_objection(deposed := cluster.leader())
         proxy.target = cluster.store.ip
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
         time.sleep(1)
@@ -195,7 +185,7 @@ def a_load_that_begins_on_a_copy_without_its_input_can_be_retried():
         assert happens(lambda: load("nothing.csv") == "58P01", 60), "a wrong name is not refused"
         cluster.s3.put_object(Bucket="audit", Key="first.csv", Body="0\n")
         until(lambda: load("first.csv") == [])
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         cluster.s3.put_object(Bucket="audit", Key="second.csv", Body="1\n")
         found = load("second.csv")
         assert found in ["40001", "broken"], f"the load gave {found}"
@@ -217,7 +207,7 @@ def an_export_that_goes_to_a_copy_of_the_store_is_not_acknowledged():
     with network.Cluster(queries=1, settings=["fold.lease_interval=1h"]) as cluster:
         proxy = StoreProxy(cluster, *cluster.of("query"))
         until(lambda: export(cluster, time.monotonic_ns()) == [], what="an export")
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         check_export_is_stored_or_fails(cluster)
 
 
@@ -256,7 +246,7 @@ def a_load_of_the_part_of_its_input_that_a_copy_has_is_not_acknowledged():
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (0)") == [])
         cluster.s3.put_object(Bucket="audit", Key="rows/1.csv", Body="1\n")
         until(lambda: load() == [], what="a load")
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         cluster.s3.put_object(Bucket="audit", Key="rows/2.csv", Body="2\n")
         found = load()
         assert found in ["40001", "broken"], f"the load gave {found}, and the rows are {attempt(cluster, 'SELECT id FROM t')}"
@@ -275,7 +265,7 @@ def a_load_whose_part_of_the_input_in_a_copy_has_no_rows_is_not_acknowledged():
         cluster.s3.put_object(Bucket="audit", Key="first.csv", Body="1\n")
         until(lambda: attempt(cluster, "COPY t FROM 's3://audit/first.csv' (FORMAT csv)", 150) == [], what="a load")
         until(lambda: load("empty") == load("t") == [], what="loads of no rows")
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         cluster.s3.put_object(Bucket="audit", Key="rows/2.csv", Body="id\n2\n")
         found = [load("empty"), load("t")]
         assert all(code in ["40001", "broken"] for code in found), f"the loads gave {found}"

@@ -28,6 +28,7 @@ LIMIT_S = 420
 MOST_GB = 60
 IDLE_CORES = 6
 MOST_SHARING = 12
+LINES_OF_FAILURES = 20
 # The shell is process 1 there: it reaps the nodes that are killed, and its end ends the rest. So does the end of this process.
 ISOLATED = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
 ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
@@ -86,6 +87,12 @@ def may_share(case):
     return case.expected == "holds" and not case.traits and is_sql_case(case.name)
 
 
+def own_part(output, case):
+    """Cases that share their servers each begin with a heading."""
+    _, heading, rest = output.partition(f"--- {case.name}\n")
+    return re.split(r"(?m)^--- \w+\.\w+$", rest)[0] if heading else output
+
+
 class Attempt:
     """One case, or several that share their servers."""
 
@@ -117,7 +124,7 @@ class Attempt:
             verdicts.append((self.seconds() - sum(it[0] for it in verdicts), "error", why))
         output = (self.folder / "output").read_text(errors="replace")
         kept = f"(kept in {self.folder}) " if os.environ.get("KEEP") else ""
-        ended = [(case, seconds, verdict, kept + why, output) for case, (seconds, verdict, why) in zip(self.cases, verdicts)]
+        ended = [(case, seconds, verdict, kept + why, own_part(output, case)) for case, (seconds, verdict, why) in zip(self.cases, verdicts)]
         if kept:
             return ended
         # The nodes of a case that was killed may go on writing for a moment.
@@ -129,12 +136,26 @@ class Attempt:
         return ended
 
 
+def last_lines(output, count):
+    """Without those that only underline a part of a traceback."""
+    lines = [f"        {line[:400]}" for line in output.splitlines() if line.strip(" ^~")]
+    return lines[max(0, len(lines) - count) :]
+
+
+def report_of_failures(failed):
+    """It is short, since only the end of a log may be kept."""
+    for case in failed:
+        yield f"FAILED {case.bug} {case.name}: {', '.join(case.verdicts)} (expected: {case.expected}) {case.why[:600]}".rstrip()
+        yield from last_lines(case.output, LINES_OF_FAILURES // len(failed) - 1)
+
+
 def record(case, seconds, verdict, why, output=""):
     case.verdicts.append(verdict)
-    result, why = case.result() or "again", " ".join(why.split())[:200]
+    case.why, case.output = " ".join(why.split()), output
+    result, why = case.result() or "again", case.why[:200]
     print(f"{result:7} {seconds:4.0f} s  {case.bug:5} {case.name}: {verdict} (expected: {case.expected}) {why}".rstrip(), flush=True)
     if output and (verdict == "error" or result == "failed"):
-        print("".join(f"        {line[:400]}\n" for line in output.splitlines()[-25:]), end="", flush=True)
+        print(*last_lines(output, 25), sep="\n", flush=True)
 
 
 def run(waiting, jobs, budget):
@@ -192,7 +213,7 @@ def main():
     while waiting := [case for case in chosen if not case.result()]:
         run([case for case in waiting if "alone" not in case.traits], jobs, options.gigabytes)
         run([case for case in waiting if "alone" in case.traits], 1, options.gigabytes)
-        jobs = max(1, jobs // 3)  # A bug that a busy machine has hidden is looked for on a calmer one.
+        jobs = max(1, jobs // 3)  # A bug or a trigger that a busy machine has hidden is looked for on a calmer one.
 
     for bug in open_bugs():
         own = [case for case in chosen if case.bug == bug and case.expected != "holds"]
@@ -200,9 +221,8 @@ def main():
             marks = " ".join(f"fixed:{case.name.partition('.')[2]}" for case in mended)
             is_whole = all(case.verdicts[-1] == "holds" for case in own)
             print(f"{bug} seems fixed: take it out of open.txt and the README." if is_whole else f"{bug} seems partly fixed: add {marks}")
-    for case in chosen:
-        if case.result() == "failed":
-            print(f"FAILED {case.bug} {case.name}: {', '.join(case.verdicts)} (expected: {case.expected})")
+    for line in report_of_failures([case for case in chosen if case.result() == "failed"]):
+        print(line)
     counts = collections.Counter(case.result() for case in chosen)
     print(", ".join(f"{counts[result]} {result}" for result in ("passed", "failed", "skipped")))
     sys.exit(bool(counts["failed"]))

@@ -30,7 +30,6 @@ class Busy(Cluster):
                 self.acked[key] = time.monotonic()
 
     def roles(self):
-        until(self.leader)
         leader = self.leader()
         return leader, *(node for node in self.of("log") if node is not leader)
 

@@ -176,7 +176,7 @@ def two_nodes_on_a_copy_do_not_take_over_while_others_are_slow_to_start():
         restart_on_a_copy(cluster, strays)
         copied = cluster.objects("copy")
         sound.start()
-        until(cluster.leader, what="a leader")
+        cluster.leader()
         written = lambda: written_to_the_copy(cluster, copied)
         for node in cluster.of("delta"):
             is_harmed = happens(lambda: written() or not sound.is_running(), 25)
@@ -206,7 +206,7 @@ def a_copy_that_lacks_a_late_fold_does_not_become_the_store():
         late = [name for name in cluster.objects() if name not in before and not name.startswith("line/")]
         restart_on_a_copy(cluster, cluster.of("log"), leave_out=late)
         copied = cluster.objects("copy")
-        until(cluster.leader, what="a leader")
+        cluster.leader()
         assert not happens(lambda: written_to_the_copy(cluster, copied), 30), "the copy has become the store"
         check_whole(cluster, "s3://silt")
 
@@ -255,6 +255,7 @@ def restart_the_store(cluster, folder):
     cluster.store.kill()
     cluster.store.dir = folder
     cluster.store.start()
+    cluster.store.wait_until_it_serves()
 
 
 @case
@@ -274,7 +275,7 @@ class StoreProxy:
     """Stands between some nodes and the store, on the bridge's own address. Its `target` and `delay` may be changed."""
 
     def __init__(self, cluster, *nodes):
-        self.target, self.delay = cluster.store.ip, 0
+        self.cluster, self.target, self.delay = cluster, cluster.store.ip, 0
         threading.Thread(target=self.serve, args=[socket.create_server(("10.77.0.1", 9000))], daemon=True).start()
         cluster.store.machine.ip = "10.77.0.1"
         for node in nodes:
@@ -282,10 +283,21 @@ class StoreProxy:
             node.start()
         cluster.store.machine.ip = self.target
 
+    def move_to_a_fresh_copy(self, name="copy"):
+        """Gives that copy. It has all that the store had acknowledged at the moment of the move, however long it took to make."""
+        with self.cluster.store.paused():
+            copy = running_copy_of_the_store(self.cluster, name)
+            self.target = copy.ip
+        return copy
+
     def serve(self, listener):
         while True:
             caller, target = listener.accept()[0], self.target
-            store = socket.create_connection((target, 9000))
+            try:
+                store = socket.create_connection((target, 9000))
+            except OSError:
+                caller.close()
+                continue
             for arguments in [(caller, store, target, False), (store, caller, target, True)]:
                 threading.Thread(target=self.relay, args=arguments, daemon=True).start()
 
@@ -298,10 +310,12 @@ class StoreProxy:
 
 
 def running_copy_of_the_store(cluster, name="copy"):
+    """It is of one moment. Otherwise it could lack every mark, since each is soon replaced."""
     copy = cluster.node("store", name)
-    subprocess.run(["cp", "-a", f"{cluster.store.dir}/.", copy.dir])
+    with cluster.store.paused():
+        network.sh("cp", "-a", f"{cluster.store.dir}/.", copy.dir)
     copy.start()
-    until(lambda: socket.socket().connect_ex((copy.ip, 9000)) == 0, what="the copy")
+    copy.wait_until_it_serves()
     return copy
 
 
@@ -314,7 +328,7 @@ def a_node_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_rows_with_it():
         until(lambda: attempt(cluster, "SELECT count(*) FROM silt.nodes WHERE role = 'delta' AND state = 'up'") == [["2"]])
         until(lambda: attempt(cluster, on_each("CREATE TABLE IF NOT EXISTS {0} (id INT PRIMARY KEY); INSERT INTO {0} VALUES (1)")) == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         until(lambda: attempt(cluster, on_each("INSERT INTO {} SELECT generate_series(2, 1000)")) == [])
         attempt(cluster, "CHECKPOINT", 15)
         assert attempt(cluster, on_each("SELECT sum(id) FROM {}"), 15) != "XX001", "rows were folded into the copy"
@@ -330,7 +344,7 @@ def check_whole_after_endpoints_move(*roles):
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
         time.sleep(8)
-        proxy.target = running_copy_of_the_store(cluster).ip
+        proxy.move_to_a_fresh_copy()
         write_and_fold(cluster)
         check_whole(cluster, "s3://silt")
 

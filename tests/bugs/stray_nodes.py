@@ -38,7 +38,7 @@ def a_leader_that_has_been_on_a_copy_leaves_no_old_marks_in_the_original():
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
         for visit in range(3):
             time.sleep(2)
-            for target in [running_copy_of_the_store(cluster, f"copy-{visit}").ip, cluster.store.ip]:
+            for target in [proxy.move_to_a_fresh_copy(f"copy-{visit}").ip, cluster.store.ip]:
                 proxy.target = target
                 for _ in range(30):
                     attempt(cluster, "INSERT INTO t VALUES (1)")

@@ -6,8 +6,8 @@ import io
 import unittest
 
 from expectations import HERE, Case, cases, open_bugs, rows
-from harness import verdict_of
-from run import PROBES
+from harness import MissedTrigger, until, verdict_of
+from run import LINES_OF_FAILURES, PROBES, own_part, report_of_failures
 
 
 class Lists(unittest.TestCase):
@@ -33,6 +33,15 @@ class Verdicts(unittest.TestCase):
             ("holds", "broken", "failed"),
             ("holds", "error", "failed"),
             ("holds", "lacks", "skipped"),
+            ("holds", "missed missed", None),
+            ("holds", "missed missed holds", "passed"),
+            ("holds", "missed missed missed", "failed"),
+            ("holds", "missed error", "failed"),
+            ("holds", "missed broken", "failed"),
+            ("broken", "missed missed holds", None),
+            ("broken", "holds missed holds holds", "failed"),
+            ("race", "missed", None),
+            ("race", "missed missed missed", "failed"),
             ("broken", "holds", None),
             ("broken", "holds holds broken", "passed"),
             ("broken", "holds holds holds", "failed"),
@@ -47,3 +56,25 @@ class Verdicts(unittest.TestCase):
         for code, verdict in [("pass", "holds"), ("assert 0, 'wrong'", "broken"), ("assert 0", "error"), ("1 / 0", "error")]:
             with contextlib.redirect_stderr(io.StringIO()):
                 self.assertEqual(verdict_of(lambda: exec(code))[0], verdict)
+
+    def test_a_wait_that_runs_out_is_no_missed_trigger(self):
+        def miss():
+            raise MissedTrigger("the leader has changed")
+
+        self.assertEqual(verdict_of(miss), ("missed", "the leader has changed"))
+        with contextlib.redirect_stderr(io.StringIO()):
+            self.assertEqual(verdict_of(lambda: until(lambda: False, 0))[0], "error")
+
+
+class Report(unittest.TestCase):
+    def test_each_failure_has_its_reason_and_its_last_output_in_few_lines(self):
+        output = "".join(f"line {number}\n    ^^^^\n" for number in range(100))
+        for count in (1, 3, 10):
+            lines = list(report_of_failures([Case("W-1", "a.b", [], "holds", ["error"], "KeyError('k')", output)] * count))
+            self.assertLessEqual(len(lines), LINES_OF_FAILURES)
+            self.assertEqual(lines.count("FAILED W-1 a.b: error (expected: holds) KeyError('k')"), count)
+            self.assertEqual(lines.count("        line 99"), count)
+
+    def test_a_case_that_shares_its_servers_shows_only_its_own_output(self):
+        output = "--- a.b\nfirst\n--- a.c\nsecond\n--- a.d\n"
+        self.assertEqual([own_part(output, Case("W-1", name, [], "holds")) for name in ("a.b", "a.c", "a.d")], ["first\n", "second\n", ""])

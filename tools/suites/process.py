@@ -50,6 +50,11 @@ def counts(log: str, has_passed: bool) -> Counts:
     return found
 
 
+def reasons(log: str) -> list[str]:
+    """The lines that name a failed test. A panic's message is on the line after its name."""
+    return [" ".join(it.split())[:600] for it in re.findall(r"^(?:FAILED [A-Z]-|FAIL: |ERROR: |thread '.* panicked at .*\n).*", log, re.MULTILINE)]
+
+
 @dataclass
 class Outcome:
     suite: Suite

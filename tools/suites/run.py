@@ -19,11 +19,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from process import Counts, Outcome, Process, can_isolate
+from process import Counts, Outcome, Process, can_isolate, reasons
 from suites import ROOT, Suite, build, scripts
 
 LOGS = ROOT / "target/test-logs"
 LOG_LINES_SHOWN = 60
+REASONS_SHOWN = 4
 PROGRESS_INTERVAL_S = 120
 
 
@@ -88,7 +89,11 @@ def report(outcomes: list[Outcome], seconds: float) -> Counts:
     failures = [it for it in outcomes if it.counts.failed]
     for outcome in failures:
         print(f"\n--- The end of {outcome.log}", *outcome.log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:], sep="\n")
-    print("", *map(line_of, failures), f"The suites took {seconds:.0f} s. Their logs are in {LOGS}.", sep="\n")
+    print()
+    # Only the last lines of a run may be kept, so they say why.
+    for outcome in failures:
+        print(line_of(outcome), *reasons(outcome.log.read_text(errors="replace"))[-REASONS_SHOWN:], sep="\n    ")
+    print(f"The suites took {seconds:.0f} s. Their logs are in {LOGS}.")
     total = Counts(sum(it.counts.passed for it in outcomes), sum(it.counts.failed for it in outcomes))
     print(total)
     return total

@@ -6,7 +6,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from process import Counts, can_isolate, counts
+from process import Counts, can_isolate, counts, reasons
 from run import Budget, run
 from suites import ROOT, Suite, programs, scripts
 
@@ -49,6 +49,10 @@ while not os.path.exists(sys.argv[2]):
 
 
 class Logs(unittest.TestCase):
+    def test_the_reasons_of_each_kind_of_log_are_found(self):
+        log = "passed 1 s\nFAILED L-1 a.b: error\nthread 'c' panicked at c.rs:1:1:\nit gave 2\nnote\nFAIL: test_d\nFAILED (failures=1)\n"
+        self.assertEqual(reasons(log), ["FAILED L-1 a.b: error", "thread 'c' panicked at c.rs:1:1: it gave 2", "FAIL: test_d"])
+
     def test_each_kind_of_log_is_counted(self):
         for log, has_passed, expected in [
             ("test result: ok. 3 passed; 0 failed; 1 ignored\ntest result: ok. 4 passed; 0 failed;\n", True, Counts(7, 0)),

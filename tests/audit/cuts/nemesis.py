@@ -67,7 +67,7 @@ class Nemesis(StorageFaults):
     def victim(self, roles=("log", "log", "delta", "delta", "query")):
         nodes = self.cluster.of(role := self.rng.choice(roles))
         node, prefers_leader = self.rng.choice(nodes), self.rng.random() < 0.5
-        return role == "log" and prefers_leader and self.cluster.leader() or node
+        return role == "log" and prefers_leader and self.cluster.leader_if_any() or node
 
     def others(self, *nodes):
         return [node for node in self.cluster.nodes if node not in nodes]
@@ -351,7 +351,7 @@ class Nemesis(StorageFaults):
             for _ in range(4 * (node.role == "log" and node.is_up())):
                 if has_led or not node.is_running():
                     break
-                with self.holding([it for it in [cluster.leader()] if it]) as leaders:
+                with self.holding([it for it in [cluster.leader_if_any()] if it]) as leaders:
                     for leader in leaders:
                         leader.signal(signal.SIGSTOP)
                     has_led = happens(lambda: node.status()["leader"], 3)
@@ -487,7 +487,7 @@ class Nemesis(StorageFaults):
                 self.copy_disk(node)
         for name in rng.choices(names, k=rng.randint(1, most)):
             begun.append(fault := getattr(self, name)())
-            leader = cluster.leader()
+            leader = cluster.leader_if_any()
             cluster.say(name, next(fault), f"(leader: {leader})")
             self.dealt[name] += 1
             time.sleep(rng.choice([0, 0, 0.5, 2]))
