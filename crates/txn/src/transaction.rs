@@ -150,6 +150,12 @@ impl Transaction {
         !self.workspace.writes().table_reads().is_empty()
     }
 
+    /// Fails unless each table that it has locked has the same name and definition in this catalog. It must have no DDL of its own.
+    pub fn check_locks_in(&self, catalog: &Catalog) -> Result<()> {
+        let mut premises = self.workspace.writes().premises_after(0);
+        if self.has_locks() { premises.try_for_each(|premise| premise.check(catalog)) } else { Ok(()) }
+    }
+
     pub fn savepoint(&mut self) -> Savepoint {
         self.workspace.writes_mut().savepoint()
     }

@@ -66,6 +66,17 @@ impl SchemaSeen {
     fn at(snapshot: &Snapshot) -> Self {
         Self { since: snapshot.lsn, catalog: snapshot.catalog.clone() }
     }
+
+    /// Whether `ADD b`, `UPDATE … SET b = a` and `DROP a` may have run since, in separate transactions. They would have missed the
+    /// rows that were not yet committed. A mirror has no such `UPDATE`, and only repeats its source's.
+    fn may_have_moved_column(&self, now: &Table, snapshot: &Snapshot) -> bool {
+        let has_more =
+            |one: &Table, other: &Table| one.schema.columns.iter().any(|it| other.schema.column(it.id).is_none());
+        self.catalog.tables.get(&now.id).is_some_and(|then| {
+            has_more(then, now) && has_more(now, then) && now.schema.version.0 > then.schema.version.0 + 1
+        }) && snapshot.last_write(now.id) > self.since
+            && snapshot.catalog.sources.feeding(now.id).is_none()
+    }
 }
 
 pub enum WriteStep {
@@ -354,6 +365,11 @@ impl WriteSet {
                 return Err(Error::retry(format!(
                     "the key or a sequence of {name} was changed meanwhile; nothing was written"
                 )));
+            }
+            let first_seen = self.schemas_seen.iter().find(|((id, _), _)| *id == table.id);
+            if first_seen.is_some_and(|(_, seen)| seen.may_have_moved_column(table, snapshot)) {
+                let message = format!("a column of {name} may have been copied and dropped meanwhile");
+                return Err(Error::retry(format!("{message}; nothing was written")));
             }
             // A shard's values are the same whenever another shard widens their column, and nobody else writes its keys.
             let may_be_overtaken = !table.schema.has_hidden_key() && catalog.sources.feeding(table.id).is_none();

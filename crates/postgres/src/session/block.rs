@@ -345,11 +345,15 @@ impl Session {
                 }
                 Ok(Some(scope))
             }
-            None if is_repeatable && self.block.pinned.is_none() => {
-                self.pin().await?;
+            None => {
+                if is_repeatable && self.block.pinned.is_none() {
+                    self.pin().await?;
+                }
+                if let Some((writes, pinned)) = self.block.writes.as_ref().zip(self.block.pinned.as_ref()) {
+                    writes.check_locks_in(&pinned.catalog)?;
+                }
                 Ok(self.block.pinned.clone())
             }
-            None => Ok(self.block.pinned.clone()),
         }
     }
 
