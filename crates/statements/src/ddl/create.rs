@@ -33,7 +33,9 @@ pub(super) async fn create_table(
     let name = temporary::place(workspace, &create.name, create.temporary, bindings).await?;
     let catalog = workspace.catalog().await?;
     catalog.access.check_schema(workspace.role(), name.schema(), Privileges::CREATE)?;
-    if create.if_not_exists && catalog.names.contains_key(&name) {
+    if create.if_not_exists
+        && (catalog.names.contains_key(&name) || sequence_names::rely_on_taken(workspace, &catalog, &name))
+    {
         workspace.rely_on([Premise::name(&catalog, &name)]);
         return Ok(Defined::noting(verb, Some(already_exists(&name))));
     }

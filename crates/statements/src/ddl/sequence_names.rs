@@ -6,7 +6,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{KEPT_NAME_BYTES, cut};
 use silt_core::{Column, Error, RelationName, Result, Schema};
-use silt_log::{Alteration, Ddl};
+use silt_log::{Alteration, Ddl, Premise};
 use silt_txn::workspace::Workspace;
 
 /// Fails if a table or a view would take the name of a column's sequence.
@@ -18,6 +18,13 @@ pub(super) fn check_free(catalog: &Catalog, name: &RelationName) -> Result<()> {
         )),
         None => Ok(()),
     }
+}
+
+/// Whether a column's sequence has this name, so that `IF NOT EXISTS` skips it. The commit then depends on that column's table.
+pub(super) fn rely_on_taken(workspace: &mut Workspace, catalog: &Catalog, name: &RelationName) -> bool {
+    let Some((table, _)) = catalog.columns_with_sequence(name).next() else { return false };
+    workspace.rely_on([Premise::definition(catalog, &table.name)]);
+    true
 }
 
 /// Call this when a table has been made, altered or renamed. As in PostgreSQL, a name that is taken gets a number: `a_b_c_seq1`.

@@ -70,7 +70,9 @@ pub(super) async fn create_view(
     }
     let reads_temporary = described.relations.values().any(RelationName::is_temporary);
     let name = temporary::place(workspace, &create.name, create.temporary || reads_temporary, bindings).await?;
-    if catalog.names.contains_key(&name) && create.if_not_exists {
+    if create.if_not_exists
+        && (catalog.names.contains_key(&name) || sequence_names::rely_on_taken(workspace, &catalog, &name))
+    {
         workspace.rely_on([Premise::identity(&catalog, &name)]);
         return Ok(Defined::noting(verb, Some(already_exists(&name))));
     }
