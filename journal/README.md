@@ -500,10 +500,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-662: Two log nodes go on ignoring a third that reaches both](bugs/a-662-pledges-across-a-cut.md)
 - [A-663: Log nodes that stop in turn do not start at new addresses](bugs/a-663-pledges-to-old-addresses.md)
 - [A-681: A repeatable clone is blamed for another's DDL](bugs/a-681-a-repeatable-clone-fails.md)
-- [A-682: A lock under `REPEATABLE READ` misses a swap that is undone (open)](bugs/a-682-a-repeatable-lock.md)
+- [J-9: A parameter is read as another number in each place](bugs/j-9-a-number-with-several-places.md)
+- [J-10: An open insert loses a value to a column that is copied and dropped](bugs/j-10-a-column-that-is-copied-and-dropped.md)
+- [J-11: `IF NOT EXISTS` fails for the name of a sequence](bugs/j-11-if-not-exists-and-a-sequence.md)
+- [A-682: A lock under `REPEATABLE READ` misses a swap that is undone](bugs/a-682-a-repeatable-lock.md)
 - [A-684: Two inch marks make a load divide a file of tabs at its commas](bugs/a-684-inch-marks.md)
 - [A-685: A view of `enabled_roles` shows a dropped namesake's past rows](bugs/a-685-enabled-roles-of-a-namesake.md)
-- [A-686: A parameter between a `VARCHAR` and a `CHAR` ignores the former's spaces (open)](bugs/a-686-a-range-of-varchar-and-char.md)
+- [A-686: A parameter between a `VARCHAR` and a `CHAR` ignores the former's spaces](bugs/a-686-a-range-of-varchar-and-char.md)
 - [A-680: Two splits of every tablet fail an open transaction (open)](bugs/a-680-splits-pass-for-a-truncation.md)
 - [A-600: A snapshot ends a warning while a busy row keeps a wrong large value](bugs/a-600-a-busy-row-ends-a-warning.md)
 - [A-601: A column that returns in a snapshot of some rows gets no warning](bugs/a-601-a-column-returns-in-a-snapshot.md)
@@ -838,7 +841,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Q-104: A side of a set operation failed if a wildcard gave it one name twice](bugs/q-104-a-side-of-a-union-repeated-a-name.md)
 - [Q-105: An alias was taken for a key of `ORDER BY` that is spelled like it](bugs/q-105-an-alias-posed-as-a-sort-key.md)
 - [Q-120: `DISTINCT` was dropped over groups of an outer join](bugs/q-120-distinct-is-dropped-over-an-outer-join.md)
-- [Q-121: Two windows over one key get `42P20` (open)](bugs/q-121-two-windows-of-one-key.md)
+- [Q-121: Two windows over one key get `42P20`](bugs/q-121-two-windows-of-one-key.md)
 - [Q-122: A position in `DISTINCT ON` of a subquery meant an outer column](bugs/q-122-a-position-in-distinct-on.md)
 - [Q-124: A column and its cast as two keys of grouping sets](bugs/q-124-a-key-and-its-cast.md)
 - [Q-125: `x` and `+x` as two keys of `DISTINCT ON` fail](bugs/q-125-a-key-and-its-plus-in-distinct-on.md)

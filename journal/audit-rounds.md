@@ -37,16 +37,21 @@ A-540, A-543, A-546, A-564 and the fixes of A-600 and later have not been attack
 | `netfaults.py --default-history` | `98796e25` | 966001 | 29 | 52,291 | passed |
 | `zones.py` | `98796e25` | 966002 | 13 | 88,747 | passed |
 
+Five leads were then compared with PostgreSQL.
+
+| lead | outcome |
+|---|---|
+| `$1 BETWEEN SYMMETRIC` misses rows for `1e-05`. | [J-9](bugs/j-9-a-number-with-several-places.md) |
+| An open insert loses a value across `ADD b`, `UPDATE … SET b = a` and `DROP a`. | [J-10](bugs/j-10-a-column-that-is-copied-and-dropped.md) |
+| `CREATE TABLE IF NOT EXISTS` with a sequence's name gets `42P07`. | [J-11](bugs/j-11-if-not-exists-and-a-sequence.md) |
+| A transaction that has copied a table deletes rows that came after another's `TRUNCATE`. | Since A-584 its commit gets `40001`. It now has a case. |
+| A `SELECT` after a write of no rows is not a migration's read. | No bug. PostgreSQL's `TRUNCATE` also removes a row that came after the `SELECT`. The manual now says that a row must have been written. |
+
 These leads have no case:
 
-- An open insert loses a value across `ADD b`, `UPDATE … SET b = a` and `DROP a`, if those are separate transactions. It counts as having come just before the drop.
-- A transaction that has copied a table, and deletes from it after another's `TRUNCATE` and `INSERT`, removed rows that it had not copied. That was before the fix of A-584.
-- A `SELECT` after a write of no rows is not a migration's read.
 - A repeatable clone shows a column that another has replaced since the snapshot.
 - Four repeatable transactions got `40001` for an unreachable delta node after their first answer.
 - `UNDROP` gets `40001` after an unrelated rename of a schema, and in the transaction that renames its own.
-- `$1 BETWEEN SYMMETRIC` a `REAL` and a `NUMERIC` misses rows for `1e-05`.
-- `CREATE TABLE IF NOT EXISTS` with a sequence's name gets `42P07`.
 - `silt restore --from`, killed after its copy, asks for `silt up`, where the manual says to run it again.
 - Erased values stay in a restore's saved state and a dropped view's saved rollup, apparently until the next sweep.
 - A column from Kafka that becomes `TEXT` keeps Debezium's spelling, such as `1.0E7`.

@@ -1,11 +1,11 @@
-# A-686: A parameter between a `VARCHAR` and a `CHAR` ignores the former's spaces (open)
+# A-686: A parameter between a `VARCHAR` and a `CHAR` ignores the former's spaces
 
 **How it showed.** An independent test of the later fixes of transactions, by a model, got a row that PostgreSQL leaves out.
 
-**Cause.** By reading, a range whose subject is a parameter is taken apart only if that ends in a space.
+**Cause.** A range whose subject is a parameter was taken apart only if that ended in a space. Left whole, all three operands were trimmed.
 
-**Fix.** None has been tried.
+**Fix.** It is also taken apart if the query names a `CHAR(n)` and reads a table with a `VARCHAR`. The low end then gives the parameter its type.
 
-**Test.** Its cases in `tests/bugs/beside_ddl.py`.
+**Test.** Its cases in `tests/bugs/beside_ddl.py` and `tests/bugs/straddlers.py`.
 
-**Cost.** None yet.
+**Cost.** Such a query is planned twice more.

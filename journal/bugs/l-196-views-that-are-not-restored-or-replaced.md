@@ -10,7 +10,10 @@
 **Fix, in part.** Silt lets a placeholder be replaced by a view of other types, and reads its `COLLATE` after a cast. That closes the first for restores into Silt. For the second, a definition gives namesakes aliases only if their bare names would find other tables.
 One that needs those aliases, and has a whole row too, is still refused.
 
-**What is left.** A restore into PostgreSQL still fails for a `name`, a `regclass` or its like, or a `COLLATE`: these differed among 29 kinds of item. Listing such a column as a `name` was tried, and PostgreSQL then refused its collation.
-Silt does not follow collations. The third needs a catalog whose views may depend on each other in a circle.
+A restore into PostgreSQL still failed for a `name`, a `regclass` or its like, or a `COLLATE`: these differed among 29 kinds of item. Listing such a column as a `name` was tried, and PostgreSQL then refused its collation.
+Silt does not follow collations. So a view whose text may have such an item is now shown with the selected columns in its `GROUP BY`. It then needs no key, and gets no placeholder.
+The cost is that its definition is not shown as it was written.
+
+**What is left.** PostgreSQL cannot group by a `JSON`, so a view that selects one through its key keeps the placeholder. So does one with a constant key of grouping sets. The third needs a catalog whose views may depend on each other in a circle.
 
 **Test.** A case for each. Those of what is left are expected to fail.

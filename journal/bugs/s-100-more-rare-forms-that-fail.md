@@ -9,7 +9,6 @@
 | `GROUP BY` of the same `IN (SELECT …)` twice | `42701` | Group by it once. |
 | An alias such as `"t.x"` beside the column `t.x` itself | `42000` | Give that column an alias too. |
 | A recursive query that starts with a `UNION` of two types | `42000` | Cast both sides. |
-| `INSERT INTO t ((…) UNION …) LIMIT 1` | `42601` | Select from the union. |
 | `RIGHT JOIN (t CROSS JOIN f()) j` | `0A000` | Turn it into a `LEFT JOIN`. |
 | `(r).x`, where `r` is a table's row from a subquery | `42000` | Select the column in the subquery. |
 | An outer table's row, in a subquery that has a table of that name further in | `42703` | Use two aliases. |
@@ -19,6 +18,6 @@ The first review also saw `XX000` from a few queries with repeated result names,
 
 **Cause.** Not looked for.
 
-**What was tried.** Nothing.
+**What was tried.** Nothing, but [X-143](x-143-two-forms-with-parentheses.md) fixed `INSERT INTO t ((…) UNION …) LIMIT 1`.
 
-**Tests.** The cases of S-100, which are expected to fail.
+**Tests.** The cases of S-100, of which the others are expected to fail.

@@ -7,6 +7,8 @@
 
 **Cause.** The first is read as if its parentheses held a list of columns. In the second, the star is taken for the name of a field.
 
-**Why it is open.** No answer is wrong, and both work in another spelling. No fix has been tried.
+**Fix, in part.** The parentheses of the first are dropped, since a clause after them belongs to the query inside.
 
-**Tests.** The two cases, which are expected to fail.
+**What is left.** The second fails without its outer parentheses too. It was not respelled as `t.*`, because in `(t).*` a column of that name comes before the table.
+
+**Tests.** The two cases. The second is expected to fail.

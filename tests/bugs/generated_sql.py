@@ -78,7 +78,8 @@ def distinct_is_kept_over_groups_of_an_outer_join_with_a_distinct_side():
 @case
 def a_window_may_repeat_a_key_that_another_sorts_by():
     frame = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
-    agree(*both(JOINED), f"SELECT sum(k) OVER (PARTITION BY k, k) AS x, sum(k) OVER (PARTITION BY k ORDER BY k {frame}) AS y FROM a ORDER BY 1")
+    query = "SELECT sum(k) OVER (PARTITION BY k, {0}) AS x, sum(k) OVER (PARTITION BY k ORDER BY {0} {1}) AS y FROM a ORDER BY 1"
+    agree(*both(JOINED), *(query.format(key, frame) for key in ("k", "a.k", "k % 2")))
 
 
 @case

@@ -377,7 +377,7 @@ impl Engine {
 
 impl Introspection for Engine {
     fn stored_parser(&self) -> StoredParser {
-        planner::parse_to_show
+        planner::STORED_PARSER
     }
 
     fn log(&self) -> &LogClient {

@@ -30,6 +30,7 @@ mod needed_keys;
 mod numbers;
 mod own_statements;
 mod parameter_bytes;
+mod parameter_first_types;
 mod parameter_numbers;
 mod parameter_peers;
 mod parameter_places;
@@ -65,7 +66,6 @@ use self::checks::{allow, growth, zone_use};
 pub use self::dialect::collectors::narrow_aggregated;
 pub use self::dialect::key_groups::AS_ALTERED;
 pub use self::dialect::namesakes::MAYBE_TARGET;
-pub(crate) use self::dialect::namesakes::parse_to_show;
 use self::dialect::quoted_cells;
 pub use self::dialect::row_in::is_aggregate;
 pub use self::dialect::set_returning::{has_own_call, returns_set};
@@ -85,6 +85,10 @@ use self::typing::{instants, keys, limits, operands, strict, text_types};
 use self::workarounds::correlated::Unnester;
 use self::workarounds::{barriers, beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
 use crate::request::ResultColumn;
+use crate::system::StoredParser;
+
+pub(crate) const STORED_PARSER: StoredParser =
+    StoredParser { parse: dialect::namesakes::parse_to_show, without_keys: needed_keys::text_without_keys };
 
 /// What a statement wants of its query.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -145,10 +149,10 @@ pub(crate) fn plan(
     parameters: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
-    parameter_spaces::split_ranges(&mut query, parameters);
+    parameter_spaces::split_ranges(&mut query, parameters, Parameter::has_open_spaces);
     let parameters = &*stoppable(|| parameter_spaces::with_one_meaning(&query, parameters, relations))?;
     let plan = |mut query: Box<ast::Query>| {
-        let parameters = parameters::with_one_type(&query, parameters, relations);
+        let parameters = parameter_first_types::with_one_type(&query, parameters, relations);
         let joined_twice = parameter_bytes::joined_twice(&query, &parameters);
         parameters::bind(&mut query, &parameters, &relations.settings.time_zone)?;
         let plan = relations.plan(query)?;

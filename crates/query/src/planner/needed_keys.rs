@@ -2,17 +2,21 @@
 //!
 //! `pg_dump` adds keys last, and must be told to create such a view later still. The answer comes from the view's text alone, so
 //! a key may be listed that it could do without.
+//!
+//! Meanwhile a dump has a placeholder, which PostgreSQL replaces only by a view of the same types and collations. Silt lists a `name`
+//! or a `regclass` as a text, and follows no collation. So a view that may have one is shown in a form that needs no key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, ObjectName, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Value, VisitorMut,
 };
-use silt_core::catalog::{Catalog, Table, View};
+use silt_core::catalog::{Catalog, Relation, Table, View};
 use silt_core::names::WrittenName;
-use silt_core::{ColumnId, RelationName};
+use silt_core::{ColumnId, ColumnType, RelationName, Result};
+use silt_sql::print::print;
 use silt_sql::walk::{Tree, walk_mut};
 
 use super::dialect::collectors::are_alike;
@@ -20,20 +24,76 @@ use super::dialect::{key_groups, row_in};
 use super::query_of;
 use super::tree::columns::NameLookup;
 use super::tree::parse::parse_stored;
-use super::tree::syntax::{literal, name_of, number};
+use super::tree::syntax::{literal, name_of, number, quoted};
 use super::workarounds::grouping;
 
-/// The tables whose keys the view needs.
+/// What a view's text has, in lower case, if an item may be a `name` or an alias of `oid`, or have a collation.
+const SIGNS_OF_UNLISTED_TYPES: [&str; 17] = [
+    "collate",
+    "::name",
+    " as name)",
+    "name '",
+    "::reg",
+    " as reg",
+    "to_reg",
+    "regclass",
+    "pg_",
+    "information_schema",
+    "current_user",
+    "current_role",
+    "session_user",
+    "current_schema",
+    "current_database",
+    "current_catalog",
+    " user ",
+];
+
+/// The tables whose keys the view needs, as it is shown.
 pub(crate) fn needed_keys(view: &View, catalog: &Catalog) -> Vec<RelationName> {
-    if !view.query.contains("GROUP BY") {
-        return Vec::new();
+    if text_without_keys(view, catalog).is_some() { Vec::new() } else { keys_as_written(view, catalog) }
+}
+
+/// The view's query with the columns that its keys stand for in its `GROUP BY`, if no placeholder could stand for it.
+pub(crate) fn text_without_keys(view: &View, catalog: &Catalog) -> Option<String> {
+    let keyed = keys_as_written(view, catalog);
+    if keyed.is_empty() || !may_have_unlisted_type(view, catalog) {
+        return None;
     }
+    let (mut query, bindings) = (parse_grouped(&view.query).ok()?, view.bindings());
+    let tables = Vec::from_iter(keyed.iter().filter_map(|name| catalog.table_named(name)));
+    tables.iter().for_each(|table| key_groups::spell_out(&mut query, &OneTable { table, bindings: &bindings }));
+    let text = print(query, parse_grouped).ok()?;
+    // PostgreSQL cannot group by a `JSON`, and lacks the function that marks a constant key.
+    let jsons = tables.iter().flat_map(|it| it.schema.columns.iter()).filter(|it| it.ty.item() == ColumnType::Json);
+    let mut unfit = jsons.map(|column| format!(".{}", quoted(&column.name))).chain(["named_cast".to_owned()]);
+    unfit.all(|word| text.matches(&word).count() == view.query.matches(&word).count()).then_some(text)
+}
+
+/// Whether its text, or that of a view behind it, has a word that may give an item a type or a collation that Silt does not list.
+fn may_have_unlisted_type(view: &View, catalog: &Catalog) -> bool {
+    let (mut pending, mut seen) = (vec![view], BTreeSet::new());
+    while let Some(view) = pending.pop() {
+        let text = view.query.to_lowercase().replace('"', "");
+        if SIGNS_OF_UNLISTED_TYPES.iter().any(|sign| text.contains(sign)) {
+            return true;
+        }
+        pending.extend(view.depends_on.iter().filter(|&name| seen.insert(name)).filter_map(|name| {
+            if let Relation::View(behind) = catalog.names.get(name)? { Some(&**behind) } else { None }
+        }));
+    }
+    false
+}
+
+fn parse_grouped(text: &str) -> Result<Box<Query>> {
     #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
-    let parsed = parse_stored(&view.query).and_then(query_of);
-    let Ok((mut query, _)) = parsed else { return Vec::new() };
-    if grouping::spell_out(&mut query, true).is_err() {
+    let (mut query, _) = parse_stored(text).and_then(query_of)?;
+    grouping::spell_out(&mut query, true).map(|_| query)
+}
+
+fn keys_as_written(view: &View, catalog: &Catalog) -> Vec<RelationName> {
+    let Some(Ok(query)) = view.query.contains("GROUP BY").then(|| parse_grouped(&view.query)) else {
         return Vec::new();
-    }
+    };
     let bindings = view.bindings();
     let is_needed = |name: &&RelationName| {
         let Some(table) = catalog.table_named(*name).filter(|table| !table.schema.has_hidden_key()) else {

@@ -59,24 +59,26 @@ struct ParameterUse {
     is_result: bool,
 }
 
-/// Gives such a parameter before `BETWEEN` a place for each end.
-pub(super) fn split_ranges(query: &mut ast::Query, parameters: &[Parameter]) {
-    if !parameters.iter().any(Parameter::has_open_spaces) {
-        return;
+/// Gives each wanted parameter before `BETWEEN` a place for each end, and says whether there was one.
+pub(super) fn split_ranges(query: &mut ast::Query, parameters: &[Parameter], wanted: fn(&Parameter) -> bool) -> bool {
+    if !parameters.iter().any(wanted) {
+        return false;
     }
-    let has_spaces =
-        |expr: &Expr| index_of(expr).and_then(|at| parameters.get(at)).is_some_and(Parameter::has_open_spaces);
+    let is_wanted = |expr: &Expr| index_of(expr).and_then(|at| parameters.get(at)).is_some_and(wanted);
+    let mut has_split = false;
     let _ = walk_expressions_mut(query, |range| {
         if let Expr::Between { expr: subject, negated, low, high } = range
-            && (has_spaces(subject)
+            && (is_wanted(subject)
                 || fields_of(subject).is_some_and(|fields| {
-                    fields.iter().all(|it| literal(it).is_some()) && fields.iter().any(|it| has_spaces(it))
+                    fields.iter().all(|it| literal(it).is_some()) && fields.iter().any(|it| is_wanted(it))
                 }))
         {
             *range = as_comparisons(subject, low, high, *negated);
+            has_split = true;
         }
         ControlFlow::<()>::Continue(())
     });
+    has_split
 }
 
 /// The parameters, with a type for each of these whose places would not read it alike.
@@ -128,7 +130,8 @@ pub(super) fn with_one_meaning<'a>(
 }
 
 /// The query with each parameter that is a `CHAR`, and ends in no space, cast to one where it is compared. That matters only beside
-/// a `VARCHAR`, whose spaces are then ignored. `None` if there is none. The query must have been planned, so that its tables are known.
+/// a `VARCHAR`, whose spaces are then ignored. A range is taken apart, since one of its ends may be a `CHAR` and the other not.
+/// `None` if nothing changes. The query must have been planned, so that its tables are known.
 pub(super) fn with_compared_chars(
     query: &ast::Query,
     parameters: &[Parameter],
@@ -140,14 +143,15 @@ pub(super) fn with_compared_chars(
     {
         return None;
     }
-    let mut places = places_of(query, parameters, is_wanted, relations).ok()?;
+    let mut query = Box::new(query.clone());
+    let has_split = split_ranges(&mut query, parameters, is_wanted);
+    let mut places = places_of(&query, parameters, is_wanted, relations).ok()?;
     // PostgreSQL reads the `SET` of an `UPDATE`, for which the select list may stand, after its `WHERE`.
     let is_set = relations.settings.chooses_rows;
     places.retain(|place| !(is_set && place.is_in_select_list || relations.settings.is_stored && place.is_result));
     let first_places = places.iter().unique_by(|place| place.parameter);
     let chars = Vec::from_iter(first_places.filter(|it| it.wanted == Some(Wanted::Char)).map(|it| it.parameter));
-    let bpchar = data_type("bpchar").ok().filter(|_| !chars.is_empty())?;
-    let mut query = Box::new(query.clone());
+    let bpchar = data_type("bpchar").ok().filter(|_| has_split || !chars.is_empty())?;
     cast_compared(&mut query, |index| chars.contains(&index), &bpchar);
     Some(query)
 }

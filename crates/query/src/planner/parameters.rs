@@ -1,6 +1,5 @@
 //! Putting values in place of `$n`, and finding the types of those that the client left open.
 
-use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
@@ -28,74 +27,6 @@ use super::tree::syntax::{
 };
 use crate::request::ResultColumn;
 use crate::system::relation_operand;
-
-/// A parameter has one type, which its first place gives it. So in `at >= $1 AND day >= $1`, the date is compared with a timestamp,
-/// where a quoted literal would lose its time of day. Only such a value costs this second planning.
-pub(super) fn with_one_type<'a>(
-    query: &ast::Query,
-    parameters: &'a [Parameter],
-    relations: &Relations<'_>,
-) -> Cow<'a, [Parameter]> {
-    let mut parameters = Cow::Borrowed(parameters);
-    type_subjects_of_ranges(query, &mut parameters, relations);
-    if !parameters.iter().any(may_be_open_time) {
-        return parameters;
-    }
-    let (mut first_places, mut named, mut repeated) = (Box::new(query.clone()), HashSet::new(), HashSet::new());
-    let _ = for_each_placeholder(&mut first_places, |index, expr| {
-        if parameters.get(index).is_some_and(may_be_open_time) && !named.insert(index) {
-            repeated.insert(index);
-            *expr = null();
-        }
-        Ok(())
-    });
-    let mut types = Vec::from_iter(parameters.iter().map(|parameter| parameter.ty));
-    cast_open(&mut first_places, |expr| is_open(expr, |index| *types.get(index)?));
-    // Any mistake in the query is reported when it is planned with its values.
-    if !repeated.is_empty() && infer(first_places, &mut types, relations).is_ok() {
-        let times = [ColumnType::Date, ColumnType::Timestamp, ColumnType::TimestampTz].map(PgType::from);
-        for index in repeated {
-            parameters.to_mut()[index].ty = types[index].filter(|ty| times.contains(ty));
-        }
-    }
-    parameters
-}
-
-/// A parameter before `BETWEEN` takes the type of the low end. That matters for a time of day, for a fraction that becomes a
-/// `REAL`, and in a row, whose fields are copied.
-fn type_subjects_of_ranges(query: &ast::Query, parameters: &mut Cow<'_, [Parameter]>, relations: &Relations<'_>) {
-    if parameters.iter().all(|parameter| parameter.ty.is_some()) {
-        return;
-    }
-    let mut subjects = Vec::new();
-    let mut fractions = Vec::new();
-    let is_fraction =
-        |at: &usize| parameters.get(*at).and_then(|it| it.bytes.as_ref()).is_some_and(|it| it.contains(&b'.'));
-    let _ = walk_expressions(query, |expr| {
-        if let Expr::Between { expr, .. } = expr {
-            fractions.extend(index_of(expr).filter(is_fraction).filter(|&at| parameters[at].ty.is_none()));
-            match super::dialect::rows::fields_of(&mut expr.clone()) {
-                Some(fields) => subjects.extend(fields.into_iter().filter_map(|field| index_of(field))),
-                None => subjects.extend(index_of(expr).filter(|&at| parameters.get(at).is_some_and(may_be_open_time))),
-            }
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    subjects.retain(|&index| parameters.get(index).is_some_and(|parameter| parameter.ty.is_none()));
-    // Any mistake in the query is reported when it is planned with its values.
-    if !(subjects.is_empty() && fractions.is_empty())
-        && let Ok((types, _)) = describe(Box::new(query.clone()), parameters, relations)
-    {
-        subjects.retain(|&index| is_number(&types[index].arrow()) || types[index].arrow().is_temporal());
-        subjects.extend(fractions.into_iter().filter(|&index| types[index] == ColumnType::Real.into()));
-        subjects.into_iter().for_each(|index| parameters.to_mut()[index].ty = Some(types[index]));
-    }
-}
-
-/// Whether it has no type, and its value may have a time of day.
-pub(super) fn may_be_open_time(parameter: &Parameter) -> bool {
-    parameter.ty.is_none() && parameter.bytes.as_ref().is_some_and(|text| text.contains(&b':'))
-}
 
 pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &TimeZone) -> Result<()> {
     let value = |parameter: &Parameter| Ok(parameter.text(zone)?.map_or_else(null, string));
@@ -208,7 +139,7 @@ fn bind_places(query: &mut ast::Query, value: impl Fn(usize) -> Option<u8>) {
 }
 
 /// Whether it is a parameter that takes its type from its place.
-fn is_open(expr: &Expr, type_of: impl Fn(usize) -> Option<PgType>) -> bool {
+pub(super) fn is_open(expr: &Expr, type_of: impl Fn(usize) -> Option<PgType>) -> bool {
     index_of(expr).is_some_and(|index| type_of(index).is_none_or(is_text))
 }
 
@@ -377,7 +308,11 @@ fn describe_with(
 }
 
 /// Returns the parameters that DataFusion has taken for texts. It does the same beside JSON, which is held as a text.
-fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations: &Relations<'_>) -> Result<Vec<usize>> {
+pub(super) fn infer(
+    mut query: Box<ast::Query>,
+    types: &mut Vec<Option<PgType>>,
+    relations: &Relations<'_>,
+) -> Result<Vec<usize>> {
     for_each_placeholder(&mut query, |index, _| {
         types.resize(types.len().max(index + 1), None);
         Ok(())
@@ -544,7 +479,10 @@ fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {
     })
 }
 
-fn for_each_placeholder(query: &mut ast::Query, mut visit: impl FnMut(usize, &mut Expr) -> Result<()>) -> Result<()> {
+pub(super) fn for_each_placeholder(
+    query: &mut ast::Query,
+    mut visit: impl FnMut(usize, &mut Expr) -> Result<()>,
+) -> Result<()> {
     outcome(walk_expressions_mut(query, |expr| match expr {
         Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) => {
             flow(index_in(name).ok_or_else(|| undefined(name)).and_then(|index| visit(index, expr)))

@@ -639,7 +639,7 @@ impl ContextProvider for Relations<'_> {
             };
             let present = self.scope.and_then(|scope| scope.present.clone());
             let is_in_view = self.is_in_users_view();
-            let function = system::function(name, catalog, present, is_in_view, settings, namesakes::parse_to_show)?;
+            let function = system::function(name, catalog, present, is_in_view, settings, super::STORED_PARSER)?;
             self.session.was_asked.set(true);
             Some(function)
         })

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Statement, TableAlias, TableFactor, VisitorMut};
-use silt_core::catalog::View;
+use silt_core::catalog::{Catalog, View};
 use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
 use silt_sql::print::print;
@@ -17,13 +17,19 @@ use silt_sql::walk::walk_mut;
 use super::names::NameContext;
 use super::regclass::visit_regclass_names;
 
-/// The planner's parser of stored text. Any other may take a name for a keyword, and stop there. It is given the view's
-/// bindings, so that it can tell renamed tables from their namesakes.
-pub(crate) type StoredParser = fn(&str, &BTreeMap<WrittenName, RelationName>) -> Result<Statement>;
+/// The planner's parser of stored text. Any other may take a name for a keyword, and stop there.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredParser {
+    /// It is given the view's bindings, so that it can tell renamed tables from their namesakes.
+    pub parse: fn(&str, &BTreeMap<WrittenName, RelationName>) -> Result<Statement>,
+    /// Another text for a view that must not be shown to need a primary key.
+    pub without_keys: fn(&View, &Catalog) -> Option<String>,
+}
 
 /// As in PostgreSQL, it ends with a semicolon. `pg_dump` removes the last character without looking at it.
 pub(super) fn view_definition(view: &View, context: &NameContext, parser: StoredParser) -> String {
-    query_text(view, context, parser) + ";"
+    let completed = (parser.without_keys)(view, &context.catalog).map(|query| View { query, ..view.clone() });
+    query_text(completed.as_ref().unwrap_or(view), context, parser) + ";"
 }
 
 fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> String {
@@ -36,7 +42,7 @@ fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> Strin
     if misleading.is_empty() && !may_have_old_schema && !view.query.contains(".*)") {
         return view.query.clone();
     }
-    let parse = |sql: &str, bindings| match parser(sql, &bindings)? {
+    let parse = |sql: &str, bindings| match (parser.parse)(sql, &bindings)? {
         Statement::Query(query) => Ok(query),
         _ => Err(Error::internal("a view is not a query")),
     };

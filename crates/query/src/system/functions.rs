@@ -45,10 +45,9 @@ const NEED_NO_SNAPSHOT: [&str; 10] = [
 pub(crate) fn looks_up_names(name: &str) -> bool {
     static GIVEN_A_CATALOG: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
         let is_given_one = |name: &String| {
-            function(name, Arc::new(Catalog::new(Epoch(0))), None, false, &Arc::default(), |_, _| {
-                Err(Error::internal("nothing is called"))
-            })
-            .is_some()
+            let parser =
+                StoredParser { parse: |_, _| Err(Error::internal("nothing is called")), without_keys: |_, _| None };
+            function(name, Arc::new(Catalog::new(Epoch(0))), None, false, &Arc::default(), parser).is_some()
         };
         LISTS.public_names().into_iter().filter(is_given_one).collect()
     });

@@ -17,8 +17,9 @@ use silt_exec::settings::QuerySettings;
 use silt_part::arrow_type;
 use silt_sql::types::{Parameter, PgType, TimeZone, convert};
 
+use crate::planner::parameter_first_types::may_be_open_time;
 use crate::planner::parameter_places::index_in;
-use crate::planner::parameters::{is_text, may_be_open_time};
+use crate::planner::parameters::is_text;
 use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
 

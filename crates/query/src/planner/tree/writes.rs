@@ -144,7 +144,7 @@ pub(super) fn query_of_index_condition(condition: Vec<TokenWithSpan>) -> silt_co
 }
 
 /// The parser would take the parentheses of `INSERT INTO t (VALUES …)` for a list of columns. They are dropped if they hold the
-/// whole query, or only rows.
+/// whole query but for its order and limits, or only rows.
 fn unwrap_inserted_rows(tokens: &mut [TokenWithSpan]) {
     while let Some(pair) = needless_parentheses(tokens) {
         pair.into_iter().for_each(|at| tokens[at].token = Token::Whitespace(Whitespace::Space));
@@ -172,7 +172,8 @@ fn needless_parentheses(tokens: &[TokenWithSpan]) -> Option<[usize; 2]> {
         depth == 0
     })?;
     let is_last = words.next().is_none_or(|(_, next)| {
-        matches!(next.token, Token::SemiColon | Token::RParen) || is_word(next, "on") || is_word(next, "returning")
+        let clauses = ["on", "returning", "order", "limit", "offset", "fetch"];
+        matches!(next.token, Token::SemiColon | Token::RParen) || clauses.iter().any(|it| is_word(next, it))
     });
     (is_last || (has_rows && keywords == 1)).then_some([open, close])
 }

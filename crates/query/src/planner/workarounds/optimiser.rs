@@ -286,10 +286,20 @@ fn share_expressions(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfi
             calls.clear();
             return Ok(TreeNodeRecursion::Continue);
         };
-        let are_unique = window.window_expr.iter().all(|call| calls.insert(call.clone().unalias_nested().data));
+        let are_unique = window.window_expr.iter().all(|call| calls.insert(with_one_list(call)));
         Ok(if are_unique { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Stop })
     })? == TreeNodeRecursion::Stop;
     if are_told_apart && !repeats_window { rule.rewrite(plan, config) } else { Ok(Transformed::no(plan)) }
+}
+
+/// A window call as that rule compares it, which overlooks where its arguments end, and where its `PARTITION BY` does.
+fn with_one_list(call: &Expr) -> Expr {
+    let mut call = call.clone().unalias_nested().data;
+    if let Expr::WindowFunction(window) = &mut call {
+        let params = &mut window.params;
+        params.args.extend(params.partition_by.drain(..).chain(params.order_by.drain(..).map(|key| key.expr)));
+    }
+    call
 }
 
 fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {

@@ -1,0 +1,135 @@
+//! The type of a number or a time that has no declared one, and whose places would not read it alike.
+
+use std::borrow::Cow;
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::arrow::datatypes::DataType as ArrowType;
+use datafusion::sql::sqlparser::ast::{self, Expr, Value};
+use itertools::Itertools;
+use silt_core::ColumnType;
+use silt_sql::types::{Parameter, PgType};
+use silt_sql::walk::{walk_expressions, walk_expressions_mut};
+
+use super::numbers::is_number;
+use super::parameter_places::{cast_open, compared_operands, for_each_place, index_of};
+use super::parameter_spaces::split_ranges;
+use super::parameters::{describe, for_each_placeholder, infer, is_open};
+use super::relations::Relations;
+use super::tree::syntax::null;
+
+/// A parameter has one type, which its first place gives it. So in `at >= $1 AND day >= $1`, the date is compared with a timestamp,
+/// where a quoted literal would lose its time of day. Only such a value costs this second planning.
+pub(super) fn with_one_type<'a>(
+    query: &ast::Query,
+    parameters: &'a [Parameter],
+    relations: &Relations<'_>,
+) -> Cow<'a, [Parameter]> {
+    let mut parameters = Cow::Borrowed(parameters);
+    type_subjects_of_ranges(query, &mut parameters, relations);
+    type_compared_numbers(query, &mut parameters, relations);
+    if !parameters.iter().any(may_be_open_time) {
+        return parameters;
+    }
+    let (mut first_places, mut named, mut repeated) = (Box::new(query.clone()), HashSet::new(), HashSet::new());
+    let _ = for_each_placeholder(&mut first_places, |index, expr| {
+        if parameters.get(index).is_some_and(may_be_open_time) && !named.insert(index) {
+            repeated.insert(index);
+            *expr = null();
+        }
+        Ok(())
+    });
+    let mut types = Vec::from_iter(parameters.iter().map(|parameter| parameter.ty));
+    cast_open(&mut first_places, |expr| is_open(expr, |index| *types.get(index)?));
+    // Any mistake in the query is reported when it is planned with its values.
+    if !repeated.is_empty() && infer(first_places, &mut types, relations).is_ok() {
+        let times = [ColumnType::Date, ColumnType::Timestamp, ColumnType::TimestampTz].map(PgType::from);
+        for index in repeated {
+            parameters.to_mut()[index].ty = types[index].filter(|ty| times.contains(ty));
+        }
+    }
+    parameters
+}
+
+/// A parameter before `BETWEEN` takes the type of the low end. That matters for a time of day, and in a row, whose
+/// fields are copied.
+fn type_subjects_of_ranges(query: &ast::Query, parameters: &mut Cow<'_, [Parameter]>, relations: &Relations<'_>) {
+    if parameters.iter().all(|parameter| parameter.ty.is_some()) {
+        return;
+    }
+    let mut subjects = Vec::new();
+    let _ = walk_expressions(query, |expr| {
+        if let Expr::Between { expr, .. } = expr {
+            match super::dialect::rows::fields_of(&mut expr.clone()) {
+                Some(fields) => subjects.extend(fields.into_iter().filter_map(|field| index_of(field))),
+                None => subjects.extend(index_of(expr).filter(|&at| parameters.get(at).is_some_and(may_be_open_time))),
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    subjects.retain(|&index| parameters.get(index).is_some_and(|parameter| parameter.ty.is_none()));
+    // Any mistake in the query is reported when it is planned with its values.
+    if !subjects.is_empty()
+        && let Ok((types, _)) = describe(Box::new(query.clone()), parameters, relations)
+    {
+        subjects.retain(|&index| is_number(&types[index].arrow()) || types[index].arrow().is_temporal());
+        subjects.into_iter().for_each(|index| parameters.to_mut()[index].ty = Some(types[index]));
+    }
+}
+
+/// A number that is first compared keeps the type that it gets there. So in `ratio <= $1 AND exact >= $1`, it is rounded to a `REAL` in
+/// both places. To find those types, the query is described with a parameter of its own in each place.
+fn type_compared_numbers(query: &ast::Query, parameters: &mut Cow<'_, [Parameter]>, relations: &Relations<'_>) {
+    if !parameters.iter().any(may_be_rounded) {
+        return;
+    }
+    let (mut apart, mut owners, first_new) = (Box::new(query.clone()), Vec::new(), parameters.len());
+    split_ranges(&mut apart, parameters, may_be_rounded);
+    let renumber = |place: &mut Expr, owner| {
+        owners.push(owner);
+        *place = Expr::value(Value::Placeholder(format!("${}", first_new + owners.len())));
+    };
+    for_each_place(&mut apart, |index| parameters.get(index).is_some_and(may_be_rounded), renumber);
+    let mut compared = HashSet::new();
+    let _ = walk_expressions_mut(&mut apart, |expr| {
+        compared.extend(compared_operands(expr).into_iter().filter_map(|it| index_of(it)));
+        ControlFlow::<()>::Continue(())
+    });
+    let mut places = (first_new..).zip(owners).map(|(place, owner)| (owner, place)).into_group_map();
+    places.retain(|_, places| places.len() > 1 && compared.contains(&places[0]));
+    let Some(described) = (!places.is_empty()).then(|| describe(apart, parameters, relations)) else { return };
+    let Ok((types, _)) = described else {
+        // The places in an expression that `GROUP BY` repeats cannot differ. Any other mistake is reported with the values.
+        let whole = describe(Box::new(query.clone()), parameters, relations).into_iter().flat_map(|(types, _)| types);
+        for (owner, ty) in whole.enumerate().filter(|(at, ty)| places.contains_key(at) && ty.arrow().is_floating()) {
+            parameters.to_mut()[owner].ty = Some(ty);
+        }
+        return;
+    };
+    for (owner, places) in places {
+        let types = Vec::from_iter(places.iter().map(|&place| types[place].arrow()));
+        let mut kinds = types.iter().map(|ty| match ty {
+            ArrowType::Float32 => ColumnType::Real,
+            ArrowType::Float64 => ColumnType::Double,
+            _ if ty.is_integer() => ColumnType::BigInt,
+            _ => ColumnType::AnyNumeric,
+        });
+        if types.iter().all(is_number)
+            && let Err(Some((first, _))) = kinds.all_equal_value()
+        {
+            parameters.to_mut()[owner].ty = Some(first.into());
+        }
+    }
+}
+
+/// Whether it has no type, and its value is a number that not every type of number may read alike.
+fn may_be_rounded(parameter: &Parameter) -> bool {
+    let text = parameter.bytes.as_ref().filter(|_| parameter.ty.is_none()).and_then(|it| str::from_utf8(it).ok());
+    let is_small = |text: &str| text.parse::<i32>().is_ok_and(|it| it.unsigned_abs() <= 1 << f32::MANTISSA_DIGITS);
+    text.map(str::trim).is_some_and(|text| !is_small(text) && text.parse::<f64>().is_ok())
+}
+
+/// Whether it has no type, and its value may have a time of day.
+pub(super) fn may_be_open_time(parameter: &Parameter) -> bool {
+    parameter.ty.is_none() && parameter.bytes.as_ref().is_some_and(|text| text.contains(&b':'))
+}
