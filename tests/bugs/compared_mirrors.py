@@ -3,7 +3,7 @@
 from harness import Cluster, case, happens, outcome, until
 from source_failovers import expect_same_or_stopped, fail_over, wait_for_replica, with_a_replica
 from source_mysql import PORT, URL
-from source_mysql_history import TABLE, RestorableMysql, follow, mirrored, paused
+from source_mysql_history import TABLE, RestorableMysql, expect_no_copy, follow, mirrored, paused
 from source_takeovers import NEW_PARTITION, PARTED, expect_same
 from source_takeovers import mirrored as mirrored_postgres
 from sources import SPELLED, rows, state
@@ -60,6 +60,22 @@ def a_logged_query_under_set_statement_is_noticed_control():
 def a_logged_query_of_values_is_noticed():
     """A-564"""
     fill_a_table_by_a_function("", "AS VALUES (f())")
+
+
+@case
+def a_logged_query_is_noticed_however_its_quotes_end():
+    """A-743. Under the default mode, the first two have their queries within a quote. It is for MariaDB alone."""
+    fill_a_table_by_a_function("SET sql_mode = 'NO_BACKSLASH_ESCAPES';", r"(a varchar(9) DEFAULT 'c:\') SELECT f() AS `'` -- `" + "\n")
+    fill_a_table_by_a_function("SET sql_mode = 'ANSI_QUOTES';", r'("a\" int DEFAULT 1) SELECT f() AS `"` -- `' + "\n")
+    fill_a_table_by_a_function("", "(a int DEFAULT 1) AUTO_INCREMENT=1.0SELECT f() AS n")
+
+
+@case
+def a_new_table_with_an_escaped_quote_causes_no_copy():
+    """A-743"""
+    with mirrored() as (origin, client):
+        origin.ask(r"CREATE TABLE made (a int COMMENT 'one\'s table', b int COMMENT 'another\'s values')")
+        expect_no_copy(origin, client, 3)
 
 
 def write_to_an_admins_partition(is_open_before):

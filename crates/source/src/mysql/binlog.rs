@@ -7,7 +7,7 @@ use silt_core::{Error, Result, UnixMillis};
 use super::connection::{MysqlConnection, MysqlPacket};
 use super::gtids::{Gtid, GtidSet};
 use super::json;
-use super::statement::StatementKind;
+use super::statement::{SqlMode, StatementKind};
 use super::values::{LoggedType, spelled};
 use crate::changes::SentChange;
 use crate::postgres::pgoutput::{SentRow, SentValue};
@@ -113,6 +113,14 @@ pub(super) async fn request(run: &SourceRun, origin: &mut MysqlConnection, start
     origin.command(&command).await
 }
 
+/// A statement's settings begin with four bytes of flags and then this, each after a byte that names it.
+fn sql_mode(settings: &[u8]) -> Option<SqlMode> {
+    match settings {
+        [0, _, _, _, _, 1, rest @ ..] | [1, rest @ ..] => Some(SqlMode(u64::from_le_bytes(*rest.first_chunk()?))),
+        _ => None,
+    }
+}
+
 impl BinlogEvent {
     pub fn read(mut packet: MysqlPacket, is_cut_short: bool) -> Result<(Self, EventHeader)> {
         if packet.number(1)? != 0 {
@@ -144,10 +152,10 @@ impl BinlogEvent {
             }
             2 => {
                 body.bytes(11)?;
-                body.counted(2)?;
+                let mode = sql_mode(&body.counted(2)?);
                 let schema = body.until_zero()?;
                 let text = String::from_utf8_lossy(&body.0).to_lowercase();
-                Self::Statement { schema, kind: StatementKind::of(&text), text }
+                Self::Statement { schema, kind: StatementKind::of(&text, mode), text }
             }
             16 => Self::Commit,
             19 => {

@@ -18,9 +18,25 @@ pub(super) enum StatementKind {
     Other,
 }
 
+/// The `sql_mode` of a statement's session, which decides where its quotes end.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SqlMode(pub u64);
+
+impl SqlMode {
+    const ANSI_QUOTES: u64 = 1 << 2;
+    const NO_BACKSLASH_ESCAPES: u64 = 1 << 20;
+
+    fn has_escapes_within(self, quote: char) -> bool {
+        let is_string = quote == '\'' || (quote == '"' && self.0 & Self::ANSI_QUOTES == 0);
+        is_string && self.0 & Self::NO_BACKSLASH_ESCAPES == 0
+    }
+}
+
 impl StatementKind {
-    pub fn of(text: &str) -> Self {
-        let mut words = Keywords { rest: text, has_met_condition: false };
+    pub fn of(text: &str, mode: Option<SqlMode>) -> Self {
+        // In another encoding, a letter's second byte may look like a backslash or a quote, and a space like a letter.
+        let is_in_doubt = text.contains(char::REPLACEMENT_CHARACTER) || (mode.is_none() && text.contains('\\'));
+        let mut words = Keywords { rest: text, mode: mode.unwrap_or_default(), has_met_condition: false, is_in_doubt };
         if words.clone().take(2).eq(["set", "statement"]) {
             words.find(|word| *word == "for");
         }
@@ -46,17 +62,21 @@ impl StatementKind {
 }
 
 /// Where rows are logged, `CREATE TABLE … SELECT` comes without its query.
-fn fills_a_table(words: Keywords<'_>) -> bool {
-    let mut words = words.skip_while(|word| matches!(*word, "create" | "or" | "replace" | "temporary"));
-    if words.next() != Some("table") {
+fn fills_a_table(mut keywords: Keywords<'_>) -> bool {
+    const QUERIES: [&str; 3] = ["select", "values", "table"];
+    if keywords.find(|word| !matches!(*word, "create" | "or" | "replace" | "temporary")) != Some("table") {
         return false;
     }
-    let words = Vec::from_iter(words);
+    let text = keywords.rest;
+    let words = Vec::from_iter(keywords.by_ref());
+    if keywords.is_in_doubt {
+        return QUERIES.iter().any(|query| text.contains(query));
+    }
     (0..words.len()).any(|at| match words[at..] {
         // These are the bounds of partitions.
         ["values", "less", "than", ..] | ["values", "in", ..] => false,
-        ["select" | "values" | "table", ..] => true,
-        _ => false,
+        // A number such as `1.0` or `1e0` needs no space after it.
+        _ => QUERIES.contains(&words[at].trim_start_matches(|letter: char| letter.is_ascii_digit() || letter == 'e')),
     })
 }
 
@@ -66,6 +86,9 @@ struct Keywords<'a> {
     rest: &'a str,
     /// Whether it has entered a comment such as `/*!80000 … */`, which only some servers run.
     has_met_condition: bool,
+    mode: SqlMode,
+    /// Whether the server may have divided the text otherwise.
+    is_in_doubt: bool,
 }
 
 impl<'a> Iterator for Keywords<'a> {
@@ -87,8 +110,11 @@ impl<'a> Iterator for Keywords<'a> {
                 after(inside, "*/")
             } else if first == '#' || text.strip_prefix("--").is_some_and(|it| it.starts_with(|next| next <= ' ')) {
                 after(text, "\n")
-            } else if matches!(first, '\'' | '"' | '`') {
-                after_quote(&text[1..], first)
+            } else if matches!(first, '\'' | '"' | '`' | '[') {
+                let rest = after_quote(&text[1..], if first == '[' { ']' } else { first }, self.mode);
+                // A statement may have been prepared under another mode.
+                self.is_in_doubt |= rest.is_none();
+                rest.unwrap_or_default()
             } else {
                 &text[1..]
             };
@@ -96,14 +122,17 @@ impl<'a> Iterator for Keywords<'a> {
     }
 }
 
-fn after_quote(inside: &str, quote: char) -> &str {
+/// There is none if the quote never ends.
+fn after_quote(inside: &str, quote: char, mode: SqlMode) -> Option<&str> {
     let mut letters = inside.chars();
-    while let Some(letter) = letters.next().filter(|&letter| letter != quote) {
-        if letter == '\\' && quote != '`' {
+    loop {
+        let letter = letters.next()?;
+        if letter == quote && !letters.as_str().starts_with(quote) {
+            return Some(letters.as_str());
+        } else if letter == quote || (letter == '\\' && mode.has_escapes_within(quote)) {
             letters.next();
         }
     }
-    letters.as_str()
 }
 
 fn is_plain(letter: char) -> bool {
@@ -156,11 +185,19 @@ mod tests {
             ("create table u (k int) partition by range (k) (partition p values less than (1))", Ddl),
             ("create table u (k int) partition by list (k) (partition p values in (1))", Ddl),
             ("create table u (`select` int comment 'don\\'t select')", Ddl),
+            ("create table u (k int comment 'it''s a table', e int default '')", Ddl),
+            ("create table u ([it's]]'] int) select f(), ''", Other),
+            ("create table u (k int comment 'c:\\') select f()", Other),
+            ("create table u (k int) auto_increment=1.0select f()", Other),
+            ("create table u\u{fffd}select f()", Other),
             ("create view v as select 1", Ddl),
             ("rollback to `a`", RollbackToSavepoint),
         ] {
-            assert_eq!(StatementKind::of(text), kind, "{text}");
+            assert_eq!(StatementKind::of(text, Some(SqlMode(0))), kind, "{text}");
         }
+        let text = r#"create table u (k int comment "a\") select f() as `"` -- `"#;
+        let modes = [Some(0), Some(SqlMode::ANSI_QUOTES), Some(SqlMode::NO_BACKSLASH_ESCAPES), None];
+        assert_eq!(modes.map(|mode| StatementKind::of(text, mode.map(SqlMode))), [Ddl, Other, Other, Other]);
         assert!(mentions("truncate /*!50000t*/", "t") && !mentions("truncate at", "t"));
         assert!(mentions("truncate `a-b`", "A-b") && !mentions("truncate `a-c`", "a-b"));
     }
