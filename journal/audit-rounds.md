@@ -55,7 +55,6 @@ These leads have no case:
 - `silt restore --from`, killed after its copy, asks for `silt up`, where the manual says to run it again.
 - Erased values stay in a restore's saved state and a dropped view's saved rollup, apparently until the next sweep.
 - A column from Kafka that becomes `TEXT` keeps Debezium's spelling, such as `1.0E7`.
-- A row that MySQL got just before `DROP TABLE` is missing when its source stops.
 - A log node that restarted just before its leader was cut off stayed below its floor for 20 s.
 
 ## The seventeenth round

@@ -214,3 +214,19 @@ def a_run_without_the_log_is_noticed_after_a_pause():
             origin.insert(4)
         until(lambda: [b"4", None] in rows(client, "t"))
         assert rows(client, "t") == origin.ask("SELECT * FROM t"), f"it is {state(client)}, and lacks row 3"
+
+
+@case
+def what_came_just_before_a_drop_is_in_the_mirror():
+    """G-62. The restart shows that the position and its witness are those of the rows."""
+    with mirrored(table=f"{TABLE}; CREATE TABLE u LIKE t") as (origin, client):
+        client.execute("ALTER SOURCE s ADD TABLE u")
+        origin.expect_mirror(client, "u")
+        with paused(client):
+            origin.ask("INSERT INTO u VALUES (1, 1); FLUSH BINARY LOGS; INSERT INTO u VALUES (2, 2); INSERT INTO t VALUES (3, 3); DROP TABLE u")
+        until(lambda: state(client)[0] == "failed")
+        assert rows(client, "u") == [[b"1", b"1"], [b"2", b"2"]], f"the dropped table has only {rows(client, 'u')}"
+        client.execute("ALTER SOURCE s DROP TABLE u")
+        origin.restart()
+        client.execute("ALTER SOURCE s RESUME")
+        expect_no_copy(origin, client, 4)

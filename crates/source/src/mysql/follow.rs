@@ -79,6 +79,8 @@ struct BinlogFollower<'a> {
     is_held: bool,
     /// It has the present transaction too.
     received: GtidSet,
+    /// It lacks that one.
+    received_before: GtidSet,
     received_at: Option<UnixMillis>,
     /// Whether the next commit must put the set in the catalog.
     has_new_origin: bool,
@@ -103,6 +105,7 @@ impl<'a> BinlogFollower<'a> {
             is_held: run.source.tables.iter().any(|table| table.state == MirrorState::Stale),
             applier: ChangeApplier::new(run),
             mapped: BTreeMap::new(),
+            received_before: received.clone(),
             received,
             received_at: None,
             has_new_origin: false,
@@ -173,13 +176,26 @@ impl<'a> BinlogFollower<'a> {
         if self.is_held || !self.trail.is_between() {
             return Ok(false);
         }
+        self.commit_received().await.map(|()| true)
+    }
+
+    /// A table that is dropped can have no new copy, so what came before a statement is committed before that makes any table stale.
+    async fn commit_earlier(&mut self) -> Result<()> {
+        if self.is_held || self.trail.is_between() || !self.mapped.is_empty() || !self.applier.has_open() {
+            return Ok(());
+        }
+        self.received = self.received_before.clone();
+        self.commit_received().await
+    }
+
+    async fn commit_received(&mut self) -> Result<()> {
         if std::mem::take(&mut self.has_new_origin) || self.has_new_file() {
             self.applier.add_event(SourceEvent::Timeline(self.received.text())).boxed().await?;
         }
         self.witness.place = self.trail.place;
         self.witness.last.clone_from(&self.trail.last);
         self.applier.set_offsets(self.witness.numbers()).await?;
-        self.applier.commit(self.received.position(), self.received_at).boxed().await.map(|()| true)
+        self.applier.commit(self.received.position(), self.received_at).boxed().await
     }
 
     fn all_stale(&self, what: &str) -> SourceSetback {
@@ -188,6 +204,12 @@ impl<'a> BinlogFollower<'a> {
 
     async fn take(&mut self, packet: MysqlPacket, is_cut_short: bool) -> Result<(), SourceSetback> {
         let (event, header) = BinlogEvent::read(packet, is_cut_short)?;
+        if let BinlogEvent::Statement { schema, text, kind } = &event
+            && let Err(setback) = self.take_statement(schema, text, *kind)
+        {
+            self.commit_earlier().boxed().await?;
+            return Err(setback);
+        }
         let was_between = self.trail.is_between();
         self.trail.pass(&event, header)?;
         match event {
@@ -195,12 +217,12 @@ impl<'a> BinlogFollower<'a> {
                 if !self.witness.server.logs_replicated && self.received.has_gap_before(&gtid) {
                     return Err(self.all_stale("a gap in its GTIDs"));
                 }
+                self.received_before = self.received.clone();
                 let added = self.received.add(gtid).filter(|_| was_between);
                 self.has_new_origin |= added.ok_or_else(|| self.all_stale("a transaction that is out of order"))?;
                 self.received_at = Some(at);
                 self.mapped.clear();
             }
-            BinlogEvent::Statement { schema, text, kind } => self.take_statement(&schema, &text, kind)?,
             BinlogEvent::Prepared if !self.mapped.is_empty() => {
                 return Err(cannot_follow(
                     "one of its tables was written by an XA transaction, which is not supported",
