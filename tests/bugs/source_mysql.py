@@ -49,6 +49,9 @@ class Mysql:
     def kill(self):
         self.process.kill()
         self.process.wait()
+        # MySQL does not start again if another process has since been given the id in this.
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(f"{self.dir}/s.lock")
 
     def ask(self, statements, database="shop"):
         line = ["mariadb", "--no-defaults", f"--socket={self.dir}/s", "-uroot", "--default-character-set=utf8mb4", "-NBc", database]
