@@ -15,4 +15,15 @@ The restore would have to begin at the swap, which gives chunks other names and 
 **An attempt that failed.** Each job stored a [repair](a-38-restore-needs-a-replaced-bitmap.md) of every bitmap that it replaced, damaged or not. The case then held. But a repair is not in the catalog, so it outlived its original, and the simulation found garbage in a cluster at rest (P59).
 To retire repairs too would take a new rule in the log. It would still cost a put for each file of each job, leave the indexes with markers, and only make the loss rarer.
 
+**Why no small fix is sure.** The lost bitmap is the only record of which rows were dead at the checkpoint. These other ways were weighed by reading, and none was built.
+
+| way | what stands against it |
+|---|---|
+| Take the later bitmap, less the rows whose keys the log has touched since | A touched key may have been dead already, as when a deleted row is inserted again. The count then shows only that the guess is wrong. It takes a first pass over the log, and a file that was rewritten has no later bitmap. |
+| Replay with no bitmap, or with the later one, and refuse reads until the swap | A partial update or a versioned write would find a dead row alive, or a live one dead. Its chunk then differs from the one that the job read, and whatever the swap leaves of that chunk is served. |
+| Take an earlier bitmap and an earlier checkpoint's tombstones | They lack the rows that died between that checkpoint and the job, and that part of the log is gone. |
+| Put the bitmaps in the checkpoint's packs too | It is a second copy, with the costs of the attempt above, and a new format. |
+
+Each of the first two could turn an `XX001`, which ends when the object is put back, into a wrong row.
+
 **Tests.** The cases of L-114. That of the bitmap is expected to fail.
