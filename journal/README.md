@@ -316,6 +316,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [G-50: A renamed label in a range over a domain is missed](bugs/g-50-label-in-a-range-over-a-domain.md)
 - [G-51: New changes are shown before a comparison ends](bugs/g-51-changes-during-a-comparison.md)
 - [G-60: MySQL restarts during Silt's upgrade, and no rows are compared](bugs/g-60-a-restart-during-the-upgrade.md)
+- [G-62: Rows that MySQL got just before `DROP TABLE` never reach the mirror](bugs/g-62-rows-just-before-a-drop.md)
 - [H-1: Retiring delta nodes loses the tables that were just dropped](bugs/h-1-scaling-loses-a-dropped-table.md)
 - [A-250: An update turned a large array of enums or addresses, or a `varbit`, into null](bugs/a-250-more-large-values-become-null.md)
 - [A-251: In a compacted topic, a source that was behind kept an old large value](bugs/a-251-compaction-hides-a-large-value.md)
@@ -396,6 +397,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-410: A cascade that only the new primary has is missed](bugs/a-410-cascade-of-the-new-primary.md)
 - [A-411: `SET STATEMENT` hides a logged query's writes](bugs/a-411-query-under-set-statement.md)
 - [A-564: `CREATE TABLE … AS VALUES` hides a function's writes](bugs/a-564-query-of-values.md)
+- [A-743: A backslash hides the query of a logged `CREATE TABLE`](bugs/a-743-a-query-after-a-backslash.md)
 - [A-620: A server that ends idle transactions is never followed again](bugs/a-620-an-idle-comparison.md)
 - [A-621: Two slow servers hold up every comparison of their node](bugs/a-621-comparisons-hold-each-other-up.md)
 - [A-622: Another shard's new column spoils a comparison](bugs/a-622-a-column-spoils-a-sum.md)

@@ -6,6 +6,7 @@ A proxy cuts the connection that asks for certain rows. Odd seeds are for MariaD
 """
 
 import contextlib
+import math
 import pathlib
 import random
 import re
@@ -27,17 +28,18 @@ from sources import copied, leftovers, rows, state
 # A shard of over 256 kB is then copied in pieces.
 ONE_NODE = "--query-nodes", 1, "--set", "txn.max_transaction_bytes=1MiB"
 LARGE = "(SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 200))"
-ROWS_OF_U = rb'FROM ONLY "public"."u" WHERE ctid|FROM `shop`.`u` WHERE true'
+ROWS_OF_U = rb'FROM ONLY "public"."u" WHERE ctid|FROM `shop`.`u` FORCE INDEX'
 
 
 class Cutter(socketserver.ThreadingTCPServer):
-    """Stands before a server, and ends every connection over which a request passes that `is_cut`."""
+    """Stands before a server, and ends every connection over which a request passes that `is_cut`, or more of its reply than `reply_bytes`."""
 
     daemon_threads = True
 
     def __init__(self, port):
         super().__init__(("127.0.0.1", 0), None)
         self.target, self.cuts, self.is_cut = port, 0, lambda request: False
+        self.reply_bytes = lambda request: math.inf
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def __exit__(self, *_):
@@ -51,10 +53,16 @@ class Cutter(socketserver.ThreadingTCPServer):
         with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.target)) as server:
             for side in client, server:
                 side.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            left = math.inf
             while data := (side := select.select([client, server], [], [])[0][0]).recv(1 << 18):
                 if side is client and self.is_cut(data):
                     self.cuts += 1
                     return
+                if side is server and len(data) > left:
+                    client.sendall(data[:left])
+                    self.cuts += 1
+                    return
+                left = self.reply_bytes(data) if side is client else left - len(data)
                 (server if side is client else client).sendall(data)
 
     @contextlib.contextmanager
@@ -113,7 +121,8 @@ def go_on_in_postgres(options):
             for change in *CHANGES, "UPDATE t SET id = -id WHERE id BETWEEN 2001 AND 2010":
                 origin.owner().execute(change)
         expect_only(client, query, rows(origin.owner(), query))
-        assert rows_read(cluster) == copied(client) < 2200, f"it has read {rows_read(cluster)} rows, and tells of {copied(client)}"
+        # For a moment, a copy that has just ended is counted by its node's last report too.
+        assert happens(lambda: rows_read(cluster) == copied(client) < 2200, 30), f"it has read {rows_read(cluster)} rows, and tells of {copied(client)}"
         assert len(leftovers(origin)) == 2, leftovers(origin)
 
         with cutter.interrupting(rb'"high" WHERE ctid', lambda: client.execute("ALTER SOURCE s RECOPY TABLE t")):
@@ -221,11 +230,11 @@ def a_shards_copy_from_mysql_goes_on_only_if_the_log_can_mend_it():
     go_on_in_mysql("WITH (shard_column = 'db')")
 
 
-def interrupt_a_large_table_of_mysql(key):
+def interrupt_a_large_table_of_mysql(kind, key="id"):
     """With two connections, one reads all the ranges in turn. Its last row stops the copy."""
     with RestorableMysql() as origin, Cluster("--query-nodes", 1) as cluster:
         client = cluster.connect()
-        origin.ask(f"""CREATE TABLE t (id {key} PRIMARY KEY, n int, body text); ALTER USER feeder WITH MAX_USER_CONNECTIONS 2;
+        origin.ask(f"""CREATE TABLE t (id {kind}, n int, body text, PRIMARY KEY ({key})); ALTER USER feeder WITH MAX_USER_CONNECTIONS 2;
             INSERT INTO t SELECT 1000 + i, 1, repeat(if(i < 2499, 'x', char(0)), 15000) FROM {NUMBERS}; ANALYZE TABLE t""")
         client.execute(f"CREATE SOURCE s FROM MYSQL '{URL}' FOR TABLES (t)")
         until(lambda: state(client)[0] == "failed", 180)
@@ -247,6 +256,11 @@ def a_copy_from_mysql_goes_on_within_a_table_whose_key_is_text():
     interrupt_a_large_table_of_mysql("varchar(10)")
 
 
+@case
+def a_copy_from_mysql_goes_on_within_a_table_whose_key_is_a_prefix():
+    interrupt_a_large_table_of_mysql("varchar(10)", "id(8)")
+
+
 def play(seed, rounds, is_mysql):
     """The usual random test, in which a third of a copy's requests are cut."""
     draw = random.Random(seed)
@@ -256,7 +270,7 @@ def play(seed, rounds, is_mysql):
 
         def detour(url):
             cutter = stack.enter_context(Cutter(int(re.search(r":(\d+)/", url)[1])))
-            cutter.is_cut = lambda request: re.search(rb"WHERE ctid >=|` WHERE true", request) and draw.random() < 0.3
+            cutter.is_cut = lambda request: re.search(rb"WHERE ctid >=| WHERE true( |$)", request) and draw.random() < 0.3
             return cutter.url(url)
 
         def count_resumptions(cluster):

@@ -44,6 +44,11 @@ pub(crate) trait RangeReader: Send + 'static {
     /// Sets the values of the query's next row, and returns whether there was one.
     fn read_row(&mut self, table: &OriginTable, rows: &mut MirrorRows) -> impl Future<Output = Result<bool>> + Send;
 
+    /// A condition that the last row meets, and all that follow it in this range or a later one. There is none if they have no order.
+    fn rest(&self) -> Option<String> {
+        None
+    }
+
     fn finish(self) -> impl Future<Output = Result<()>> + Send;
 }
 
@@ -82,18 +87,33 @@ struct CopyReaders<R: RangeReader> {
 struct RangeProgress {
     /// Its tables are in the copy's order.
     notes: CopyNotes,
-    /// For each, the ends of the ranges beyond its `read_to`, with the number of rows of those that have been committed.
-    ahead: Vec<BTreeMap<u64, Option<u64>>>,
+    /// For each, the ranges beyond its `read_to`, by their ends.
+    ahead: Vec<BTreeMap<u64, CommittedPart>>,
+}
+
+/// What has been committed of a range, and is not in the notes yet.
+#[derive(Clone, Default)]
+struct CommittedPart {
+    rows: u64,
+    /// As [`RangeReader::rest`] gave it.
+    rest: Option<String>,
+    is_last: bool,
 }
 
 impl RangeProgress {
-    fn note_committed(&mut self, table: usize, end: u64, rows: u64) {
-        self.ahead[table].insert(end, Some(rows));
+    /// A range counts only once all before it have been committed.
+    fn note_committed(&mut self, table: usize, end: u64, part: CommittedPart) {
+        let known = self.ahead[table].entry(end).or_default();
+        *known = CommittedPart { rows: known.rows + part.rows, ..part };
         let partial = &mut self.notes.partial.tables[table];
-        while let Some((&end, &Some(rows))) = self.ahead[table].first_key_value() {
-            self.ahead[table].remove(&end);
-            partial.read_to = end;
+        while let Some(mut first) = self.ahead[table].first_entry() {
+            let CommittedPart { rows, rest, is_last } = std::mem::take(first.get_mut());
             partial.rows += rows;
+            partial.rest = rest.or(partial.rest.take());
+            if !is_last {
+                break;
+            }
+            partial.read_to = first.remove_entry().0;
         }
     }
 }
@@ -132,13 +152,13 @@ impl<R: RangeReader> RowCopy<R> {
             let known = &run.source.tables[place];
             let table = table_in(transaction.workspace(), known.target()).await?;
             let description = description_digest(&found.table);
-            let unread = PartialTable { target: table.id, description, read_to: 0, rows: 0 };
+            let unread = PartialTable { target: table.id, description, read_to: 0, rest: None, rows: 0 };
             partial.tables.push(run.source.partial_table(place).cloned().unwrap_or(unread));
             targets.push(CopyTargetTable { origin: found.table, table, is_in_pieces: in_pieces.contains(&place) });
         }
         let mut ahead = vec![BTreeMap::new(); targets.len()];
         for range in &self.ranges {
-            ahead[range.table].insert(range.end, None);
+            ahead[range.table].insert(range.end, CommittedPart::default());
         }
         let transaction = Mutex::new(transaction);
         let shared = Arc::new(CopyReaders {
@@ -167,24 +187,27 @@ impl<R: RangeReader> RowCopy<R> {
 impl<R: RangeReader> CopyReaders<R> {
     async fn read_all(self: Arc<Self>, mut origin: R) -> Result<()> {
         let next = || self.ranges.lock().pop_front();
-        while let Some(TableRange { table, end, range }) = next() {
-            let target = &self.targets[table];
-            let place = format!("copying {}", quoted_name(&target.origin));
-            let rows = self.read_range(&mut origin, target, &range).await.map_err(|error| error.context(place))?;
-            if target.is_in_pieces {
-                let mut progress = self.progress.lock().await;
-                progress.note_committed(table, end, rows);
-                if progress.notes.is_due() {
-                    progress.notes.commit(&self.run).await?;
-                }
-            }
+        while let Some(range) = next() {
+            let place = format!("copying {}", quoted_name(&self.targets[range.table].origin));
+            let rows = self.read_range(&mut origin, &range).await.map_err(|error| error.context(place))?;
+            self.note(&range, CommittedPart { rows, rest: None, is_last: true }).await?;
         }
         origin.finish().await
     }
 
-    /// Returns how many rows it had.
-    async fn read_range(&self, origin: &mut R, target: &CopyTargetTable, range: &R::Range) -> Result<u64> {
-        let sql = origin.prepare(&target.origin, range).await?;
+    async fn note(&self, range: &TableRange<R::Range>, part: CommittedPart) -> Result<()> {
+        if !self.targets[range.table].is_in_pieces {
+            return Ok(());
+        }
+        let mut progress = self.progress.lock().await;
+        progress.note_committed(range.table, range.end, part);
+        if progress.notes.is_due() { progress.notes.commit(&self.run).await } else { Ok(()) }
+    }
+
+    /// Returns how many of its rows it has not noted.
+    async fn read_range(&self, origin: &mut R, range: &TableRange<R::Range>) -> Result<u64> {
+        let target = &self.targets[range.table];
+        let sql = origin.prepare(&target.origin, &range.range).await?;
         // A reader that waits there for a lock must not keep out the one that holds it.
         let _turn = self.run.node.copy_readers.acquire().await.map_err(Error::internal)?;
         origin.ask(&sql).await?;
@@ -192,6 +215,7 @@ impl<R: RangeReader> CopyReaders<R> {
         let mut rows = MirrorRows::new(&self.run, &table, &target.origin)?;
         let mut last = None;
         let mut count = 0;
+        let mut rest = None;
         loop {
             // Once another shard has altered the table, each piece would be refused, converted and sent again.
             if target.is_in_pieces
@@ -202,6 +226,11 @@ impl<R: RangeReader> CopyReaders<R> {
                 rows = MirrorRows::new(&self.run, &table, &target.origin)?;
             }
             let (is_done, ()) = tokio::try_join!(fill(origin, &target.origin, &mut rows), self.write(target, last))?;
+            // That is where the batch ended which has just been written. Its last row would be read again.
+            if let Some(rest) = std::mem::replace(&mut rest, origin.rest()) {
+                let rows = std::mem::replace(&mut count, 1) - 1;
+                self.note(range, CommittedPart { rows, rest: Some(rest), is_last: false }).await?;
+            }
             let batch = rows.take_batch();
             count += batch.len() as u64;
             last = Some((table.clone(), batch));

@@ -75,7 +75,7 @@ impl CopyNotes {
     /// The last note stays true if this one is refused. One that is in doubt ends the run, so that it cannot arrive after a later one.
     pub async fn commit(&mut self, run: &SourceRun) -> Result<()> {
         let mut partial = self.partial.clone();
-        partial.tables.retain(|table| table.read_to > 0);
+        partial.tables.retain(|table| table.read_to > 0 || table.rest.is_some());
         if partial.tables.is_empty() {
             return Ok(());
         }

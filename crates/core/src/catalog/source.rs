@@ -107,7 +107,9 @@ pub struct PartialTable {
     pub description: u64,
     /// Every range that ends by this has been read.
     pub read_to: u64,
-    /// How many those had.
+    /// A condition in the server's SQL. Every row that does not meet it has been read too.
+    pub rest: Option<String>,
+    /// About how many rows have been read.
     pub rows: u64,
 }
 

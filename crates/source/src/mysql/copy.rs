@@ -11,9 +11,10 @@ use silt_core::catalog::{MirrorState, OriginColumn, OriginTable};
 use silt_core::{ColumnType, Error, Result};
 
 use super::binlog::LogStart;
-use super::connection::{MysqlConnection, is_one_too_many};
+use super::connection::{MysqlConnection, MysqlPacket, is_one_too_many};
 use super::describe::{describe, identifier, is_of};
 use super::gtids::GtidSet;
+use super::key_order::KeyOrder;
 use super::patch::{TablePatch, read_patches};
 use super::server::{ServerState, executed, log_end};
 use super::values::{kind, spelled};
@@ -65,16 +66,25 @@ pub(super) async fn snapshot(
                 (gtids, Vec::new())
             }
         };
+    let mut orders = Vec::new();
+    for (at, TableToCopy { found, .. }) in copy.tables.iter().enumerate() {
+        if describe(origin, [found.table.schema.clone(), found.table.name.clone()]).await? != *found {
+            return Err(Error::retry(format!("table \"{}\" was changed as its copy began", found.table.name)));
+        }
+        let order = KeyOrder::read(origin, &found.table).await?;
+        // A table's ranges ascend, so its rows must too if it has several.
+        let is_divided = copy.ranges.iter().any(|range| range.table == at && range.end < u64::MAX);
+        orders.push(Arc::new(if is_divided && order.descends() { KeyOrder::default() } else { order }));
+    }
     let patches = Vec::from_iter(patches.into_iter().map(Arc::new));
     copy.skip_read_ranges(run);
     let mut patched = BTreeSet::new();
     for TableRange { table, range, .. } in &mut copy.ranges {
         range.gives_patch = patched.insert(*table);
         range.patch = patches.get(*table).cloned().unwrap_or_default();
-    }
-    for TableToCopy { found, .. } in &copy.tables {
-        if describe(origin, [found.table.schema.clone(), found.table.name.clone()]).await? != *found {
-            return Err(Error::retry(format!("table \"{}\" was changed as its copy began", found.table.name)));
+        range.order = orders[*table].clone();
+        if let Some(rest) = run.source.partial_table(copy.tables[*table].place).and_then(|it| it.rest.as_ref()) {
+            range.condition += &format!(" AND {rest}");
         }
     }
     Ok((gtids, copy))
@@ -170,6 +180,7 @@ async fn divide(origin: &mut MysqlConnection, table: &OriginTable, copy: &mut Ro
 #[derive(Default)]
 pub(super) struct KeyRange {
     condition: String,
+    order: Arc<KeyOrder>,
     /// That of its whole table.
     patch: Arc<TablePatch>,
     /// The first that is read of a table gives the patch's rows too, since no other is whole without them.
@@ -178,7 +189,7 @@ pub(super) struct KeyRange {
 
 impl KeyRange {
     pub fn whole(patch: TablePatch) -> Self {
-        Self { condition: "true".into(), patch: Arc::new(patch), gives_patch: true }
+        Self { condition: "true".into(), order: Arc::default(), patch: Arc::new(patch), gives_patch: true }
     }
 }
 
@@ -188,12 +199,24 @@ pub(super) struct SnapshotReader {
     /// Those that it has yet to give.
     patched_rows: Vec<SentRow>,
     row: SentRow,
+    order: Arc<KeyOrder>,
+    /// The last row of its query, as it came. The patch's rows are given before any.
+    last_sent: Option<MysqlPacket>,
 }
 
 impl SnapshotReader {
     pub async fn new(mut origin: MysqlConnection) -> Result<Self> {
         origin.execute("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ").await?;
-        Ok(Self { origin, patch: Arc::default(), patched_rows: Vec::new(), row: Vec::new() })
+        // Should the server sort after all, it must be by the whole of each key.
+        origin.execute("SET max_sort_length = 65535").await?;
+        Ok(Self {
+            origin,
+            patch: Arc::default(),
+            patched_rows: Vec::new(),
+            row: Vec::new(),
+            order: Arc::default(),
+            last_sent: None,
+        })
     }
 
     pub async fn begin(&mut self) -> Result<()> {
@@ -207,6 +230,7 @@ impl SnapshotReader {
             return Ok(true);
         }
         while let Some(mut packet) = self.origin.next_row().await? {
+            self.last_sent = Some(packet.clone());
             self.row.clear();
             for column in 0..table.columns.len() {
                 let text = packet.value()?.map(|text| spelled(table, column, text)).transpose()?;
@@ -224,6 +248,8 @@ impl RangeReader for SnapshotReader {
     type Range = KeyRange;
 
     async fn prepare(&mut self, table: &OriginTable, range: &KeyRange) -> Result<String> {
+        self.order = range.order.clone();
+        self.last_sent = None;
         self.patch = range.patch.clone();
         self.patched_rows = if range.gives_patch { range.patch.rows() } else { Vec::new() };
         let columns = table.columns.iter().map(|column| match (column.type_oid, identifier(&column.name)) {
@@ -233,7 +259,8 @@ impl RangeReader for SnapshotReader {
             (kind::UUID | kind::INET, name) => format!("CAST({name} AS BINARY)"),
             (_, name) => name,
         });
-        Ok(format!("SELECT {} FROM {} WHERE {}", Vec::from_iter(columns).join(", "), name_of(table), range.condition))
+        let clauses = range.order.clauses(&range.condition);
+        Ok(format!("SELECT {} FROM {} {clauses}", Vec::from_iter(columns).join(", "), name_of(table)))
     }
 
     async fn ask(&mut self, sql: &str) -> Result<()> {
@@ -246,6 +273,10 @@ impl RangeReader for SnapshotReader {
         }
         rows.set_all(&self.row)?;
         Ok(true)
+    }
+
+    fn rest(&self) -> Option<String> {
+        self.order.condition_from(self.last_sent.clone()?)
     }
 
     async fn finish(mut self) -> Result<()> {

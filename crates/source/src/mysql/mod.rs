@@ -12,6 +12,7 @@ mod excerpt;
 mod follow;
 mod gtids;
 mod json;
+mod key_order;
 mod mirror;
 mod patch;
 mod replay;
