@@ -553,6 +553,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [C-24: A run that wakes after `DROP SOURCE` leaves a slot or a publication](bugs/c-24-slot-left-after-drop-source.md)
 - [C-26: A copy starts over at any failure](bugs/c-26-a-copy-starts-over.md)
 - [A-623: A resumed copy never ends if the log cannot be read](bugs/a-623-a-resumed-copy-never-ends.md)
+- [A-724: A resumed copy loses a key with a null element](bugs/a-724-a-key-with-a-null-element.md)
 - [G-61: A table of MySQL whose key is no integer is copied from its start after any fault](bugs/g-61-a-table-that-is-one-range.md)
 - [I-1, A-258, A-261 and C-2: what Debezium's records do not tell](bugs/i-1-what-records-do-not-tell.md)
 - [I-2: An update of a replica identity's column turned a large array into null](bugs/i-2-an-identity-hides-an-array.md)

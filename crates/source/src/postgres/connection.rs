@@ -13,8 +13,8 @@ use crate::tls::{TlsMode, UNVERIFIED};
 
 pub(crate) const APPLICATION_NAME: &str = "silt";
 
-/// These make the copy and the log spell each value alike and in full, whatever the role's own settings are.
-const SESSION: [(&str, &str); 16] = [
+/// These make the copy and the log spell each value alike and in full, and the server read it back so, whatever the role's own settings are.
+const SESSION: [(&str, &str); 17] = [
     ("application_name", APPLICATION_NAME),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
@@ -22,6 +22,7 @@ const SESSION: [(&str, &str); 16] = [
     ("TimeZone", "UTC"),
     ("extra_float_digits", "3"),
     ("bytea_output", "hex"),
+    ("array_nulls", "on"),
     ("search_path", "pg_catalog"),
     ("row_security", "off"),
     ("statement_timeout", "0"),
