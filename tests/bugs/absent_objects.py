@@ -191,7 +191,7 @@ def leader_on_a_copy_while_the_delta_nodes_are_down(checkpoint_interval):
         for node in cluster.of("delta"):
             node.kill()
         copy = proxy.move_to_a_fresh_copy()
-        in_copy = network.boto3.client("s3", "us-east-1", endpoint_url=f"http://{copy.ip}:9000", aws_access_key_id="silt", aws_secret_access_key="silt")
+        in_copy = network.client_of(copy)
 
         def is_ahead(marks):
             attempt(cluster, f"CREATE ROLE r{next(numbers)}")

@@ -244,6 +244,10 @@ class Node:
         return self.status()["state"] == "up"
 
 
+def client_of(store):
+    return boto3.client("s3", "us-east-1", endpoint_url=f"http://{store.ip}:9000", aws_access_key_id="silt", aws_secret_access_key="silt")
+
+
 class Cluster:
     def __init__(self, deltas=2, queries=3, settings=(), calm_store=True, skewed=False, has_zones=False):
         self.dir = Path(tempfile.mkdtemp(prefix="silt-net-"))
@@ -257,7 +261,7 @@ class Cluster:
         self.store.start()
         for role, count in [("log", 3), ("delta", deltas), ("query", queries)]:
             self.nodes += [self.node(role, f"{role}-{i + 1}") for i in range(count)]
-        self.s3 = boto3.client("s3", "us-east-1", endpoint_url=f"http://{self.store.ip}:9000", aws_access_key_id="silt", aws_secret_access_key="silt")
+        self.s3 = client_of(self.store)
         self.store.wait_until_it_serves()
         self.s3.create_bucket(Bucket="audit")
         for node in self.nodes:

@@ -39,7 +39,9 @@ use tokio::sync::MutexGuard;
 use crate::Fence;
 use crate::error::{Doubt, FenceError, FenceResult};
 use crate::listing::{LinePlace, Listing, Listings};
+use crate::probe::{UNKNOWN_ORIGINAL, must_be_whole};
 use crate::rules::{Grounds, Sightings, is_established, judge};
+use crate::wholeness::check_whole;
 use crate::witness;
 
 pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"SMRK" };
@@ -143,6 +145,12 @@ impl Line {
         if !is_established(records) {
             let founded = silt_log::epoch_of(store, catalog.restores()).await?;
             judge(Sightings::Identity { founded, ours: catalog.epoch, records }).map_err(|_| Doubt::Emptied)?;
+            // Its line cannot tell how old it is. A copy that was made beside the cluster may have no marks, since each is soon
+            // deleted. So may one that a deletion has strayed into.
+            if must_be_whole(store, &catalog).await? {
+                let in_doubt = |lack| Doubt::IncompleteCopy { address: UNKNOWN_ORIGINAL.into(), lack };
+                check_whole(store, &catalog, true).await.map_err(in_doubt)?;
+            }
         }
         match judge(age(&listing, &catalog)) {
             Err(FenceError::WrongStore(mismatch)) => Err(Doubt::Changed(mismatch).into()),

@@ -27,7 +27,12 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// An operator puts this object in the place of the line, to go on with a store that is not whole. It sorts after every mark, so
 /// a copy that was cut short before those lacks it too.
 pub(crate) const CONSENT: &str = "line/incomplete";
-const UNKNOWN_ORIGINAL: &str = "the cluster's store";
+pub(crate) const UNKNOWN_ORIGINAL: &str = "the cluster's store";
+
+/// Whether a store that has no line must be whole. The first mark may have yet to be put.
+pub(crate) async fn must_be_whole(store: &Store, catalog: &Catalog) -> Result<bool> {
+    Ok(catalog.line.number > 1 && store.first_missing(&[CONSENT.into()]).await?.is_some())
+}
 
 /// Asks a log node to show that it can write to the store.
 #[derive(Serialize, Deserialize)]
@@ -95,9 +100,8 @@ impl Newcomer<'_> {
     /// What this store may be a copy of. A copy in order of name comes to the line last, so one that was cut short has none.
     async fn original(&self) -> Result<Option<String>> {
         let Self { store, catalog, line, .. } = *self;
-        // The first mark may have yet to be put.
-        if line.is_empty() && catalog.line.number > 1 {
-            return Ok(store.first_missing(&[CONSENT.into()]).await?.map(|_| UNKNOWN_ORIGINAL.into()));
+        if line.is_empty() {
+            return Ok(must_be_whole(store, catalog).await?.then(|| UNKNOWN_ORIGINAL.into()));
         }
         Ok(match line.last_address(store).await? {
             Some(address) => Some(address).filter(|it| !it.is_empty() && it != store.address()),
