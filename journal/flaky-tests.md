@@ -16,6 +16,29 @@ Two whole runs of the cluster tests at a load of 200 to 330 on 32 cores had one 
 - `scans::many_scans_of_the_delta_fetch_it_once` fetched 1.24 times the bytes, where 1.2 are allowed.
 - `warming::a_share_larger_than_the_cache_is_loaded_once_and_hottest_first` had two misses of the cache.
 
+## A copy that lost its marks
+
+The case of L-130 in which a new leader spells the store's address in another way met an error once in CI, which did not keep the message. It failed once in 132 runs here, with `KeyError('Contents')`:
+its copy of the store had no marks. Another 90 runs, with random pauses between its steps, showed no other error. So this is the likely cause, but not a proven one.
+
+The case copied the store beside a running leader, started the copy, and only then moved the endpoint. In that time the leader put a new mark in the original, and began to delete the old ones.
+The move cut that request off, and it was sent again, to the copy. Our first guess was that `cp` had missed the marks, but it had reported nothing.
+
+| the set-up alone, at a load of 60 to 200 on 32 cores | failed |
+|---|---|
+| before | 2 of 400 |
+| with the store paused from before the copy until the endpoint has moved | 0 of 400 |
+
+Those numbers alone prove little. But the copy now has every put that the store had acknowledged, so a deletion cannot overtake one. All cases that move to a fresh copy do it that way, and two no longer need to
+check that the cluster was idle. The system had a fault here too: [R-5](bugs/r-5-an-old-copy-with-no-marks.md).
+
+These were found by reading, and not seen to fail:
+
+- `leader()` gave nothing, or raised, during an election. It now waits.
+- A cluster used its store before that listened, and the store's proxy died at the first connection that was refused.
+- Three cases copied the folders of nodes that ran, or that had only just been sent `SIGSTOP`.
+- Two cases depend on who wins an election. They now raise `MissedTrigger`, the only exception after which a case is set up again. Every other `RuntimeError` reports a control or a tool that failed, and fails the run.
+
 ## Checks that were made stricter
 
 | id | now |

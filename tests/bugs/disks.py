@@ -206,9 +206,7 @@ def writes_after_a_failed_sync_and_a_restart_survive_a_reboot():
 def copy_of(original):
     """A copy of a running cluster's folder, taken at one moment as a snapshot of its disk is."""
     copy, nodes = cluster(), original.nodes()
-    for node in nodes:
-        original.signal(node, signal.SIGSTOP)
-    time.sleep(0.3)
+    original.pause(*nodes)
     sh("cp", "-a", "--sparse=always", f"{original.dir}/.", copy.dir)
     for node in nodes:
         original.signal(node, signal.SIGCONT)

@@ -128,6 +128,12 @@ class Cluster:
         except ProcessLookupError:
             pass
 
+    def pause(self, *nodes):
+        """Their files do not change once it has returned."""
+        for node in nodes:
+            self.signal(node, signal.SIGSTOP)
+        until(lambda: all(has_stopped(node["pid"]) for node in nodes if node["pid"]), what="the pause")
+
     def kill(self, *nodes):
         for node in nodes:
             self.signal(node, signal.SIGKILL)

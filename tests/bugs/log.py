@@ -305,7 +305,9 @@ def log_disks_that_were_put_back_give_no_wrong_answers():
         connection, logs = c.connect(), c.nodes("log")
         run(connection, "CREATE TABLE t (id int PRIMARY KEY)")
         for node in logs:
+            c.pause(node)
             shutil.copytree(node["dir"], node["dir"] + ".copy")
+            c.signal(node, signal.SIGCONT)
         run(connection, *[f"INSERT INTO t VALUES ({-id})" for id in range(1, 41)], "SELECT count(*) FROM t")
         c.kill(*logs)
         for node in logs:
@@ -346,7 +348,7 @@ def a_write_that_a_replaced_leader_acknowledged_survives():
 def replace_a_living_leader():
     with cluster("--set", "log.election_timeout=4s") as c, contextlib.ExitStack() as cleanup:
         connection, old = c.connect(), c.leader()
-        slow, behind = [node for node in c.nodes("log") if not node["leader"]]
+        slow, behind = [node for node in c.nodes("log") if node["name"] != old["name"]]
         run(connection, "CREATE TABLE t (id int PRIMARY KEY)", "BEGIN", "INSERT INTO t VALUES (1)")
         rpc, http = (f"127.0.0.1:{c.options[1] + offset}" for offset in (900, 901))
         replacement = command_line(old, listen=rpc, advertise=rpc, http_listen=http, data_dir=f"{c.dir}/new", pid_file=None)

@@ -27,8 +27,7 @@ def restart_the_others_on_any_disk(fault):
                     acknowledged.append(key)
 
         for node in rest:
-            cluster.signal(node, signal.SIGSTOP)
-            time.sleep(0.1)
+            cluster.pause(node)
             shutil.copytree(f"{node['dir']}/disk", f"{node['dir']}/old")
             cluster.signal(node, signal.SIGCONT)
         writing = pool.submit(write)
