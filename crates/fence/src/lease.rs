@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::Fence;
 use crate::error::{FenceError, FenceResult, Mismatch};
 use crate::line::{Line, Tidied};
-use crate::probe::CONSENT;
 use crate::rules::{RENEWALS_OF_A_RIVAL, Sightings, judge};
+use crate::wholeness::CONSENT;
 
 /// For how many intervals the line must stand still.
 pub(crate) const QUIET_INTERVALS: u32 = 4;

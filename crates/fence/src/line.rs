@@ -39,9 +39,8 @@ use tokio::sync::MutexGuard;
 use crate::Fence;
 use crate::error::{Doubt, FenceError, FenceResult};
 use crate::listing::{LinePlace, Listing, Listings};
-use crate::probe::{UNKNOWN_ORIGINAL, must_be_whole};
 use crate::rules::{Grounds, Sightings, is_established, judge};
-use crate::wholeness::check_whole;
+use crate::wholeness::{UNKNOWN_ORIGINAL, check_whole, must_be_whole};
 use crate::witness;
 
 pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"SMRK" };

@@ -18,21 +18,11 @@ use crate::Fence;
 use crate::error::{Doubt, FenceError, FenceResult};
 use crate::line::Line;
 use crate::rules::{Grounds, Sightings, judge};
-use crate::wholeness::check_whole;
+use crate::wholeness::{UNKNOWN_ORIGINAL, check_whole, must_be_whole};
 use crate::witness::{self, Hearing, LookFor, SECOND_LOOK_AFTER};
 
 /// How long a node that may be a writer is waited for, before the others decide without it.
 const PATIENCE: Duration = Duration::from_secs(5);
-
-/// An operator puts this object in the place of the line, to go on with a store that is not whole. It sorts after every mark, so
-/// a copy that was cut short before those lacks it too.
-pub(crate) const CONSENT: &str = "line/incomplete";
-pub(crate) const UNKNOWN_ORIGINAL: &str = "the cluster's store";
-
-/// Whether a store that has no line must be whole. The first mark may have yet to be put.
-pub(crate) async fn must_be_whole(store: &Store, catalog: &Catalog) -> Result<bool> {
-    Ok(catalog.line.number > 1 && store.first_missing(&[CONSENT.into()]).await?.is_some())
-}
 
 /// Asks a log node to show that it can write to the store.
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,16 @@ use silt_core::{Extent, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
 use silt_store::Store;
 
+/// An operator puts this object in the place of the line, to go on with a store that is not whole. It sorts after every mark, so
+/// a copy that was cut short before those lacks it too.
+pub(crate) const CONSENT: &str = "line/incomplete";
+pub(crate) const UNKNOWN_ORIGINAL: &str = "the cluster's store";
+
+/// Whether a store that has no line must be whole. The first mark may have yet to be put.
+pub(crate) async fn must_be_whole(store: &Store, catalog: &Catalog) -> Result<bool> {
+    Ok(catalog.line.number > 1 && store.first_missing(&[CONSENT.into()]).await?.is_some())
+}
+
 /// How long each object must be at least. A copy that is interrupted may leave one short.
 #[derive(Default)]
 struct NeededLengths(BTreeMap<ObjectName, u64>);

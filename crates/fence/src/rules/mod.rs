@@ -14,7 +14,7 @@
 //! Those that are outvoted or absent may have the original, of which this store is a copy that came too early for some objects.
 //! So the store must also hold every object that the log refers to, unless most nodes have it, a delta node is among them, and
 //! none disagrees. It is then taken for a damaged store, in which one lost object must not stop the folds of every table.
-//! That is not so if its last mark was put at another address, or if it has no marks and [no consent](crate::probe::CONSENT) to that.
+//! That is not so if its last mark was put at another address, or if it has no marks and [no consent](crate::wholeness::CONSENT) to that.
 //! Then it must be whole, however many have it.
 //!
 //! **New objects are decided by a veto,** because rows are given up for them. One witness that misses an object stops the step,
