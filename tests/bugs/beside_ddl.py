@@ -1,4 +1,4 @@
-"""Splits, repeatable clones and locks, inch marks, a dropped namesake and a range of strings: A-680 to A-686."""
+"""Splits, repeatable clones and locks, inch marks, a dropped namesake and a range of strings: A-680 to A-686, and A-703."""
 
 import subprocess
 from pathlib import Path
@@ -150,3 +150,29 @@ def splits_abort_no_transaction():
 @case
 def splits_abort_no_transaction_control():
     beside_splits(4000000)
+
+
+def read_by_sessions_name(reader, *changes):
+    with Cluster(*SMALL) as cluster:
+        admin = cluster.connect()
+        admin.execute("CREATE USER ann; CREATE USER bob; CREATE TABLE t (secret TEXT PRIMARY KEY, who TEXT); INSERT INTO t VALUES ('old', 'bob')")
+        own = "SELECT usename FROM pg_stat_activity WHERE pid = pg_backend_pid()"
+        admin.execute(f"CREATE VIEW v WITH (security_barrier) AS SELECT secret FROM t WHERE who = ({own}); GRANT SELECT ON v TO PUBLIC")
+        for statement in "CREATE SNAPSHOT s", "DELETE FROM t", *changes:
+            admin.execute(statement)
+        client = cluster.connect(user=reader)
+        client.execute("SET silt.as_of = 's'")
+        return outcome(client, "TABLE v")
+
+
+@case
+def pg_stat_activity_gives_no_rows_of_a_dropped_namesake():
+    for heir in "CREATE USER bob", "ALTER USER ann RENAME TO bob":
+        got = read_by_sessions_name("bob", "DROP USER bob", heir)
+        assert got in ([], "42501"), f"after {heir}, the new bob reads {got}"
+
+
+@case
+def pg_stat_activity_gives_no_rows_of_a_dropped_namesake_control():
+    got = read_by_sessions_name("bob", "DROP USER ann")
+    assert got == [("old",)], f"bob reads {got} of his own rows"

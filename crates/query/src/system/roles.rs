@@ -82,8 +82,16 @@ pub(crate) fn check_rights_shown(table: &str, then: &Catalog, now: &Catalog, set
     let shows_relations = matches!(table, "grants" | "relations" | "columns" | "constraints");
     let shows_schemas = matches!(table, "grants" | "schemas");
     let shows_rights = shows_relations || shows_schemas || matches!(table, "roles" | "role_members");
-    if !shows_rights || now.access.is_superuser(settings.role) {
+    if now.access.is_superuser(settings.role) {
         return Ok(());
+    }
+    if !shows_rights {
+        // Such a table may give the reader's name as it is today, as `sessions` does.
+        let mut readers = settings.login.iter().map(|it| it.role).chain([settings.role]);
+        let was_anothers = |reader| {
+            then.access.roles.iter().any(|(&other, it)| other != reader && now.access.name_of(reader) == Some(&it.name))
+        };
+        return if readers.any(was_anothers) { Err(changed_since()) } else { Ok(()) };
     }
     if let Some(name) = now.access.name_of(settings.role) {
         former_role_name(name, &then.access, &now.access)?;
