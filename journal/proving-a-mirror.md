@@ -75,3 +75,4 @@ The random test found a needless copy in the first fix: a new partition's first 
 It then passed 80 rounds on each of six other seeds, two each with PostgreSQL 14, 15 and 18, which checked 16,410 reads. Both of its short runs fail on `1cfe6aed`.
 
 Long runs on new seeds found nothing. `f34dcdc8` held for 150 rounds of 7100 and 7101, and 200 of 7102 to 7105, with 59,015 checked reads. Once copies could go on, 100 rounds of 7300 and 7301 held, with 6,240.
+`9339b63e` held for 200 rounds of each of 19500 to 19503, with 41,709.

@@ -57,3 +57,7 @@ Long runs on new seeds found nothing:
 | with the fix of G-51 | MySQL | 7110, 7111 | 100 | 29,951 |
 | with that of C-26 too | MariaDB | 7300, 7301 | 100 | 11,589 |
 | the same | MySQL | 7303 | 80 | 13,818 |
+| `9339b63e` | MariaDB | 19510 to 19513 | 150 | 40,884 |
+| the same | MySQL | 19520, 19521 | 150 | 75,856 |
+
+Seed 19521 took three runs, since in two a killed MySQL did not start again. The second kept the server's log: another process had been given the id in its socket's lock. The tests now remove that file.

@@ -27,3 +27,9 @@ For a prefix, `ORDER BY` would make the server sort the whole table, and without
 **Cost.** The catalog has one key of each table that is being copied, in a new member of data version 17. A copy that goes on scans up to its place again if the key begins with an `ENUM`, a `SET` or a `BIT`. Speed was not measured.
 
 **Tests.** `a_copy_from_mysql_goes_on_within_a_table_whose_key_is_text`, and `resumed_keys.py`, which cuts every reply short for up to 18 tables while their rows change. The case with a prefix is expected to fail.
+
+| run | result |
+|---|---|
+| `resumed_keys.py`, 56 seeds on MariaDB and 8 on MySQL | Every mirror ended equal, but for one run in which all connections to MariaDB were closed from some moment on. Its log was not kept, and other servers shared its temporary folder. That seed then held, as did 48 more with folders of their own. |
+| Five copies of 90 MB in several ranges, whole and as shards, on both servers, with cuts, a killed node and a writer that moves keys | Each ended equal. |
+| The random test with a third of the reads cut, 60 rounds of seed 19531 | 6 copies went on, and 6,975 reads were right. |
