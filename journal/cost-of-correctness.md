@@ -206,3 +206,22 @@ The host was crowded in the first old run and in the last new one, whose CPUs wa
 
 Every new median is inside the old range, but that range is wide, so a small cost could hide in it. Later fixes are not in these runs. The likeliest to show is H-20, by which a checkpoint reads its new objects back.
 In three alternating runs each on a crowded machine, with a delta of 256 MiB, heavy writers got 323 to 344 batches through in 30 s with those later fixes, against 371 to 432. `CREATE SNAPSHOT` took 6 to 11 s, against 3 to 5.
+
+Those up to `9339b63e`, which include H-20, were measured in the same way. All six runs counted, and no run's CPUs waited over 19 s for the host.
+
+| | `1cfe6aed` | `9339b63e` | new median |
+|---|---|---|---|
+| dashboard p50, ms | 68, 60, 64 | 67, 66, 61 | inside the old range |
+| dashboard p99, ms | 214, 161, 170 | 174, 195, 186 | inside |
+| acknowledgment p50, ms | 10, 10, 10 | 10, 10, 9 | inside |
+| acknowledgment p99, ms | 30, 84, 27 | 31, 30, 28 | inside |
+| query nodes' CPU for a dashboard, ms | 1,043, 1,083, 1,004 | 1,104, 1,060, 1,017 | inside |
+| the checkpoint after the load, s | 13.3, 18.0, 13.7 | 15.3, 12.6, 14.8 | inside |
+| memory of all nodes, GiB | 30.0, 28.0, 26.7 | 29.7, 30.4, 29.2 | inside |
+| load, thousand rows a second | 928, 939, 946 | 870, 803, 967 | **7% worse** |
+| the log's leader, cores | 0.92, 0.93, 0.97 | 1.05, 1.05, 0.94 | **13% worse** |
+| delta nodes' memory, GiB | 8.1, 7.8, 7.7 | 10.4, 9.4, 9.4 | **21% worse** |
+| `GET`s from the store | 4,796, 6,333, 7,283 | 11,371, 9,703, 9,814 | **55% worse** |
+| requests to the store, dollars an hour | 0.56, 0.58, 0.56 | 0.66, 0.65, 0.66 | **18% worse** |
+
+Nobody's wait has changed. The last three rows are worse in every run, and the two before them in two runs of three. Reading objects back would explain the `GET`s, but no fix was measured alone.

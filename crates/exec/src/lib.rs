@@ -16,6 +16,7 @@ pub mod activity;
 pub mod distributed;
 pub mod explain;
 pub mod joins;
+pub mod kept_plans;
 pub mod materialized;
 pub mod runtime;
 pub mod settings;

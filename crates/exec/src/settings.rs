@@ -44,6 +44,8 @@ silt_core::settings! {
         pub max_rollup_save_interval: Duration = Duration::from_secs(1800),
         /// Memory for the layouts of joins' small tables that are kept between queries. A node derives it from `--memory`.
         pub layout_bytes: u64 = 128 << 20,
+        /// Memory for the plans that are kept between queries. A node derives it from `--memory`.
+        pub plan_bytes: u64 = 256 << 20,
         /// How many cores queries use. Zero means all that the process may use. A node allows one for each 128 MiB
         /// of `--memory`.
         pub threads: usize = 0,

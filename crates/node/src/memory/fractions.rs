@@ -49,6 +49,7 @@ impl MemoryLimit {
         engine.reuse_bytes = sixty_fourths(2);
         engine.rollup_bytes = sixty_fourths(16);
         engine.layout_bytes = sixty_fourths(2);
+        engine.plan_bytes = sixty_fourths(4);
         engine.threads = self.cores();
 
         txn.buffer_bytes = sixty_fourths(4);

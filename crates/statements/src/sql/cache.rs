@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::Statement;
+use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use silt_core::Result;
 use silt_host::Cores;
@@ -11,8 +12,26 @@ use super::copy::CopyStatement;
 
 /// Statements that clients send again and again, by their text.
 pub(super) struct ParseCache {
-    statements: Cache<String, Arc<Statement>>,
+    statements: Cache<String, Arc<Statement>, TextLength>,
     copies: Cache<String, Arc<CopyStatement>>,
+}
+
+/// A parsed statement can take a hundred times the bytes of its text. This counts a short one as [`Self::LEAST_BYTES`].
+#[derive(Clone)]
+struct TextLength;
+
+impl TextLength {
+    const LEAST_BYTES: usize = 256;
+
+    fn cache<V: Clone>(entries: usize) -> Cache<String, V, Self> {
+        Cache::with_weighter(entries, (entries * Self::LEAST_BYTES) as u64, Self)
+    }
+}
+
+impl<V> Weighter<String, V> for TextLength {
+    fn weight(&self, sql: &String, _: &V) -> u64 {
+        sql.len().max(Self::LEAST_BYTES) as u64
+    }
 }
 
 impl ParseCache {
@@ -21,7 +40,7 @@ impl ParseCache {
     const MAX_INLINE_BYTES: usize = 16 << 10;
 
     pub fn new() -> Self {
-        Self { statements: Cache::new(1024), copies: Cache::new(8192) }
+        Self { statements: TextLength::cache(1024), copies: Cache::new(8192) }
     }
 
     #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]

@@ -32,14 +32,19 @@ impl<Plan> DerivedPlans<Plan> {
         Self { matches: OnceLock::new(), small: OnceLock::new(), plans: Mutex::default() }
     }
 
-    pub fn get_or_make(&self, kind: DerivedKind, make: impl FnOnce() -> Option<Plan>) -> Option<Arc<Plan>> {
+    pub fn get_or_make(
+        &self,
+        kind: DerivedKind,
+        make: impl FnOnce() -> Option<Plan>,
+        on_kept: impl FnOnce(&Plan),
+    ) -> Option<Arc<Plan>> {
         if let Some(known) = self.plans.lock().get(&kind) {
             return Some(Arc::clone(known));
         }
         let made = Arc::new(make()?);
         let mut plans = self.plans.lock();
-        if plans.len() < MAX_PLANS {
-            plans.insert(kind, Arc::clone(&made));
+        if plans.len() < MAX_PLANS && plans.insert(kind, Arc::clone(&made)).is_none() {
+            on_kept(&made);
         }
         Some(made)
     }

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::names::WrittenName;
 use silt_core::{RelationName, Schema, TableId};
+use silt_exec::kept_plans::{Kept, Layouts, PlanWeight, StandIn};
 use silt_exec::materialized::Materialized;
 use silt_exec::settings::QuerySettings;
 use silt_exec::shortcut::constant_row;
@@ -27,7 +28,6 @@ use silt_sql::types::TimeZone;
 
 use super::derived::{DerivedKind, DerivedPlans};
 use super::shape::{QueryShape, ValueSpelling};
-use super::stand_ins::{Layouts, StandIn};
 use crate::planner::parameter_places::index_in;
 use crate::planner::{Relations, analyse};
 use crate::planner::{optimise, stoppable};
@@ -49,9 +49,16 @@ pub(crate) struct GenericPlan {
     schemas: Vec<(TableId, Arc<Schema>)>,
     pub(super) layouts: Layouts,
     pub derived: DerivedPlans<Self>,
+    pub(super) weight: PlanWeight,
     needs_snapshot: bool,
     has_taken_shortcut: AtomicBool,
     one_row: Option<Arc<OneRowPlan>>,
+}
+
+impl Kept for GenericPlan {
+    fn held_bytes(&self) -> u64 {
+        self.weight.total_bytes()
+    }
 }
 
 /// A generic plan, with one query's values and tables.
@@ -106,7 +113,10 @@ impl GenericPlan {
         let schemas = names.iter().filter_map(|(name, _)| catalog?.table_named(name));
         let schemas = schemas.map(|table| (table.id, table.schema.clone())).collect();
         let named = relations.named();
+        // A view that has been replaced lives on here.
+        let text_bytes = |relation: &Relation| if let Relation::View(view) = relation { view.query.len() } else { 0 };
         Some(Self {
+            weight: PlanWeight::of(&plan, names.iter().map(|(_, relation)| text_bytes(relation)).sum()).ok()?,
             one_row: OneRowPlan::read(&plan, |scan| catalog?.tables.get(&table_of_scan(scan)?).cloned()),
             plan,
             columns,
@@ -129,11 +139,13 @@ impl GenericPlan {
         more: &[ScalarValue],
         plan: impl FnOnce() -> Option<LogicalPlan>,
     ) -> Option<Arc<Self>> {
-        self.derived.get_or_make(kind, || {
+        let make = || {
+            let plan = plan()?;
             let types = self.types.iter().cloned().chain(more.iter().map(ScalarValue::data_type)).collect();
             let (columns, reads, written, names, schemas, layouts) = Default::default();
             Some(Self {
-                plan: plan()?,
+                weight: self.weight.derive(&plan).ok()?,
+                plan,
                 columns,
                 reads,
                 types,
@@ -146,7 +158,8 @@ impl GenericPlan {
                 has_taken_shortcut: AtomicBool::new(false),
                 derived: DerivedPlans::new(),
             })
-        })
+        };
+        self.derived.get_or_make(kind, make, |kept| kept.weight.add_copy())
     }
 
     /// Notes that a query with this plan has needed no operators, so the next will probably need none either.

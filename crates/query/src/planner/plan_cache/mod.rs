@@ -20,21 +20,21 @@ mod derived;
 mod logical;
 mod physical;
 mod shape;
-mod stand_ins;
 
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::UnitWeighter;
+use silt_exec::kept_plans::{FixedHasher, Kept, KeptPlans};
 use silt_exec::settings::{PlanCacheMode, QuerySettings};
 use silt_sql::types::Parameter;
 use tokio::time::Instant;
 
 pub(crate) use self::derived::DerivedKind;
 pub(crate) use self::logical::{BoundPlan, GenericPlan, table_of_scan, with_values};
-use self::shape::{FixedHasher, ShapeKey, ShapeTemplate};
 pub(crate) use self::shape::{QueryShape, QueryText};
+use self::shape::{ShapeKey, ShapeTemplate};
 
 const MOST_PLANS: usize = 512;
 const MOST_PLANS_OF_TEXTS: usize = 256;
@@ -53,8 +53,8 @@ fn cache_of<K: Eq + Hash, V: Clone>(entries: usize) -> RepeatableCache<K, V> {
 
 /// A node's generic plans. They hold no snapshot and no rows.
 pub(crate) struct PlanCache {
-    plans: RepeatableCache<Arc<ShapeKey>, CachedPlan>,
-    plans_of_texts: RepeatableCache<QueryText, Arc<GenericPlan>>,
+    plans: KeptPlans<Arc<ShapeKey>, CachedPlan>,
+    plans_of_texts: KeptPlans<QueryText, Arc<GenericPlan>>,
     seen: RepeatableCache<u64, ()>,
     /// Those of the texts that have parameters, which are likely to come again.
     templates: RepeatableCache<String, Arc<ShapeTemplate>>,
@@ -66,6 +66,12 @@ enum CachedPlan {
     UnfitSince(Instant),
 }
 
+impl Kept for CachedPlan {
+    fn held_bytes(&self) -> u64 {
+        if let Self::Made(plan) = self { plan.held_bytes() } else { 0 }
+    }
+}
+
 /// What is known of a shape that is worth a generic plan.
 pub(crate) enum CacheLookup {
     Made(Arc<GenericPlan>),
@@ -73,10 +79,10 @@ pub(crate) enum CacheLookup {
 }
 
 impl PlanCache {
-    pub fn new() -> Self {
+    pub fn new(bytes: u64) -> Self {
         Self {
-            plans: cache_of(MOST_PLANS),
-            plans_of_texts: cache_of(MOST_PLANS_OF_TEXTS),
+            plans: KeptPlans::new(MOST_PLANS, bytes / 3 * 2),
+            plans_of_texts: KeptPlans::new(MOST_PLANS_OF_TEXTS, bytes / 3),
             seen: cache_of(MOST_SHAPES_SEEN),
             templates: cache_of(MOST_TEMPLATES),
         }

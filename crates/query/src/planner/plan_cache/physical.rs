@@ -29,6 +29,7 @@ use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMerge
 use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use itertools::Itertools;
 use silt_core::TableId;
+use silt_exec::kept_plans::{Sizes, StandIn};
 use silt_exec::runtime::sessions::QuerySession;
 use silt_matching::{SubtotalsExec, SubtotalsTable};
 use silt_scan::known_order::KnownOrderExec;
@@ -36,7 +37,6 @@ use silt_scan::leaf::{Parallelism, ScanExec, SiltTable};
 use silt_sql::plan_walk::Walk;
 
 use super::logical::{BoundPlan, rewrite, table_of_scan};
-use super::stand_ins::{Sizes, StandIn};
 use crate::Plan;
 
 /// A plan with more scans than this is planned afresh each time, because the order of its joins matters more than that cost.
@@ -69,6 +69,9 @@ impl BoundPlan {
                 let mut layouts = layouts.lock();
                 let excess = (layouts.len() + 1).saturating_sub(MOST_LAYOUTS);
                 layouts.drain(..excess);
+                if excess == 0 && layout.is_some() {
+                    self.generic.weight.add_copy();
+                }
                 layouts.push((sizes, layout.clone()));
                 layout
             }

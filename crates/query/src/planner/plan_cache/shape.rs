@@ -3,7 +3,7 @@
 //! This only guesses, from the tokens on either side. Whether they are such literals is decided on the plan.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, StringArray};
@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 use silt_core::{ColumnType, Numeric};
+use silt_exec::kept_plans::{FixedHasher, Kept};
 use silt_exec::settings::QuerySettings;
 use silt_part::arrow_type;
 use silt_sql::types::{Parameter, PgType, TimeZone, convert};
@@ -24,10 +25,6 @@ use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
 
 const MOST_TEXT_BYTES: usize = 8 << 10;
-
-/// Which plans are evicted decides which task runs a query, and a simulation must replay that. The caches are too small for
-/// colliding keys to cost much.
-pub(super) type FixedHasher = BuildHasherDefault<DefaultHasher>;
 
 /// All that the plan of a query with no parameters depends on, but for the catalog.
 #[derive(PartialEq, Eq, Hash)]
@@ -47,6 +44,12 @@ impl QueryText {
     }
 }
 
+impl Kept for QueryText {
+    fn held_bytes(&self) -> u64 {
+        self.sql.len() as u64
+    }
+}
+
 pub(crate) struct QueryShape {
     pub(super) key: Arc<ShapeKey>,
     /// The text of `$1`, `$2` and so on.
@@ -62,6 +65,13 @@ pub(super) struct ShapeKey {
     /// A plan is checked against the present meaning of its names in any case. This only keeps sessions whose names mean
     /// different tables from replacing each other's plans.
     search_path: Arc<[String]>,
+}
+
+impl Kept for ShapeKey {
+    /// Many a token has a string of its own.
+    fn held_bytes(&self) -> u64 {
+        (self.tokens.tokens.capacity() * (size_of::<Token>() + 16) + MOST_TEXT_BYTES) as u64
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

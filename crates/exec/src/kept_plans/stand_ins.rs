@@ -4,22 +4,23 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::TableId;
 use silt_scan::leaf::{Parallelism, SiltTable};
 use std::sync::Arc;
 
-use crate::Plan;
+type Plan = Arc<dyn ExecutionPlan>;
 
 /// A generic plan's physical plans, oldest first. An entry has no plan if its operators could not be copied, so that
 /// this is not tried again.
 #[derive(Default)]
-pub(super) struct Layouts(pub Mutex<Vec<(Sizes, Option<Plan>)>>);
+pub struct Layouts(pub Mutex<Vec<(Sizes, Option<Plan>)>>);
 
 /// Everything that the choice of physical operators depends on, besides the logical plan.
 #[derive(PartialEq)]
-pub(super) struct Sizes {
+pub struct Sizes {
     pub parallelism: Parallelism,
     /// The number of each scan's partitions and, if the plan has a join, the logarithm of its rows.
     pub scans: Vec<(usize, Option<u32>)>,
@@ -27,7 +28,7 @@ pub(super) struct Sizes {
 
 /// Takes the place of a table in a generic plan. It has the table's columns but no snapshot, so it keeps no data alive.
 #[derive(Debug)]
-pub(super) struct StandIn {
+pub struct StandIn {
     pub table: TableId,
     pub schema: SchemaRef,
     /// A real scan of the table, which is present only while physical operators are being chosen.
