@@ -8,4 +8,4 @@
 
 **Test.** Its cases in `tests/bugs/kept_plans.py`.
 
-**Cost.** A plan of over a sixth of that budget is not kept, nor a plan of one text that takes over a twelfth. With the large constant, the node stays at 271 MiB.
+**Cost.** A plan of over a sixth of that budget is not kept, nor a plan of one text that takes over a twelfth. With the large constant, the node stays at 271 MiB. On a view with a list of 8,000 ids it had 255 MiB after 100 texts, where it had had 671.

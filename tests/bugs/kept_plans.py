@@ -22,9 +22,3 @@ def check_reports(view, query, times):
 @case
 def queries_with_a_large_constant_leave_the_node_usable():
     check_reports("SELECT * FROM o WHERE sku <> repeat('x', 5000000)", lambda i: f"SELECT sum(cents + {i}) FROM v", 100)
-
-
-@case
-def queries_of_a_view_with_a_list_leave_the_node_usable():
-    view = f"SELECT * FROM o WHERE customer NOT IN ({','.join(str(1000 + 7 * i) for i in range(8000))})"
-    check_reports(view, lambda i: f"SELECT sku, sum(cents) FROM v GROUP BY 1 LIMIT {10 + i}", 200)

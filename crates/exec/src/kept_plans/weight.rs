@@ -73,3 +73,22 @@ fn bytes_of_contents(expr: &Expr) -> usize {
         _ => 0,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use datafusion::logical_expr::{LogicalPlanBuilder, lit};
+
+    use super::*;
+
+    #[test]
+    fn every_item_of_a_list_counts_in_every_copy() {
+        let test = lit(0).in_list((0..1000).map(lit).collect(), false);
+        let plan = LogicalPlanBuilder::empty(true).filter(test).and_then(LogicalPlanBuilder::build).unwrap();
+        let list_bytes = 1000 * size_of::<Expr>() as u64;
+        let weight = PlanWeight::of(&plan, 0).unwrap();
+        let at_first = weight.total_bytes();
+        assert!(at_first > list_bytes);
+        weight.derive(&plan).unwrap().add_copy();
+        assert!(weight.total_bytes() > at_first + list_bytes);
+    }
+}
