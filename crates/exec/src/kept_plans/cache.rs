@@ -26,7 +26,7 @@ impl<T: Kept> Kept for Arc<T> {
 }
 
 /// Holds at most so many entries, and so many bytes. An entry is weighed again whenever it is found.
-pub struct KeptPlans<K, V>(Cache<K, Weighed<V>, Scale, FixedHasher>);
+pub struct KeptPlans<K, V>(Cache<K, Weighed<V>, EntryWeighter, FixedHasher>);
 
 #[derive(Clone)]
 struct Weighed<V> {
@@ -35,11 +35,11 @@ struct Weighed<V> {
 }
 
 #[derive(Clone)]
-struct Scale {
+struct EntryWeighter {
     least_bytes: u64,
 }
 
-impl<K: Kept, V> Weighter<K, Weighed<V>> for Scale {
+impl<K: Kept, V> Weighter<K, Weighed<V>> for EntryWeighter {
     fn weight(&self, key: &K, weighed: &Weighed<V>) -> u64 {
         (key.held_bytes() + weighed.bytes).max(self.least_bytes)
     }
@@ -50,8 +50,8 @@ impl<K: Kept + Eq + Hash, V: Kept + Clone> KeptPlans<K, V> {
         let mut options = OptionsBuilder::new();
         options.shards(SHARDS).estimated_items_capacity(entries).weight_capacity(bytes);
         let options = options.build().expect("both capacities are given");
-        let scale = Scale { least_bytes: (bytes / entries as u64).max(1) };
-        Self(Cache::with_options(options, scale, FixedHasher::new(), Default::default()))
+        let weighter = EntryWeighter { least_bytes: (bytes / entries as u64).max(1) };
+        Self(Cache::with_options(options, weighter, FixedHasher::new(), Default::default()))
     }
 
     pub fn get(&self, key: &K) -> Option<V> {

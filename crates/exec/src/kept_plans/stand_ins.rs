@@ -11,12 +11,10 @@ use silt_core::TableId;
 use silt_scan::leaf::{Parallelism, SiltTable};
 use std::sync::Arc;
 
-type Plan = Arc<dyn ExecutionPlan>;
-
 /// A generic plan's physical plans, oldest first. An entry has no plan if its operators could not be copied, so that
 /// this is not tried again.
 #[derive(Default)]
-pub struct Layouts(pub Mutex<Vec<(Sizes, Option<Plan>)>>);
+pub struct Layouts(pub Mutex<Vec<(Sizes, Option<Arc<dyn ExecutionPlan>>)>>);
 
 /// Everything that the choice of physical operators depends on, besides the logical plan.
 #[derive(PartialEq)]
@@ -32,7 +30,7 @@ pub struct StandIn {
     pub table: TableId,
     pub schema: SchemaRef,
     /// A real scan of the table, which is present only while physical operators are being chosen.
-    pub scan: Option<Plan>,
+    pub scan: Option<Arc<dyn ExecutionPlan>>,
 }
 
 impl StandIn {
@@ -48,7 +46,7 @@ impl StandIn {
         _: Option<&'a Vec<usize>>,
         _: &'a [Expr],
         _: Option<usize>,
-    ) -> BoxFuture<'a, Result<Plan>> {
+    ) -> BoxFuture<'a, Result<Arc<dyn ExecutionPlan>>> {
         Box::pin(async move {
             self.scan.clone().ok_or_else(|| internal_datafusion_err!("a generic plan was given no table"))
         })
