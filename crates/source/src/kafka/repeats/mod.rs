@@ -14,17 +14,22 @@
 //!
 //! Nothing is dropped unless its time agrees. An early position with a new time is from a database that has gone back.
 
+mod recent;
+mod snapshots;
+
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use silt_core::catalog::ChangeVersion;
 use silt_core::{Result, TableId};
 
+pub(super) use self::recent::PartitionTail;
+use self::recent::RecentKeys;
 use super::partition::PartitionReader;
 use super::position::PutOffChanges;
 use super::stamp::{
-    READING_MICROS, RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres,
-    may_be_the_rest, precedes, read_at_micros, sort_key,
+    RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres, may_be_the_rest,
+    precedes, sort_key,
 };
 use crate::run::cannot_follow;
 
@@ -83,43 +88,6 @@ impl Mark {
             self.version = *version;
         }
         self.latest_micros = self.latest_micros.max(micros);
-    }
-}
-
-/// The latest change of each key that has had one since the `floors`.
-#[derive(Default)]
-struct RecentKeys {
-    capacity: usize,
-    newer: HashMap<u64, ChangeVersion>,
-    older: HashMap<u64, ChangeVersion>,
-    /// By log.
-    floors: BTreeMap<u32, Mark>,
-    has_forgotten: bool,
-}
-
-impl RecentKeys {
-    fn get(&self, key: u64) -> Option<&ChangeVersion> {
-        self.newer.get(&key).or_else(|| self.older.get(&key))
-    }
-
-    fn insert(&mut self, key: u64, version: ChangeVersion) {
-        if self.newer.len() >= self.capacity {
-            for (key, version) in std::mem::replace(&mut self.older, std::mem::take(&mut self.newer)) {
-                if !self.older.contains_key(&key) {
-                    self.raise_floor(&version);
-                    self.has_forgotten = true;
-                }
-            }
-        }
-        self.newer.insert(key, version);
-    }
-
-    fn raise_floor(&mut self, version: &ChangeVersion) {
-        self.floors.entry(version.log).or_default().raise(version, 0);
-    }
-
-    fn reaches(&self, version: &ChangeVersion) -> bool {
-        self.floors.get(&version.log).is_none_or(|floor| precedes(&floor.version, version))
     }
 }
 
@@ -282,25 +250,6 @@ impl TakenChanges {
         })
     }
 
-    /// A snapshot that a signal asks for looks the same, and may have only some of the rows. So the earlier one must be unfinished.
-    fn restarts_snapshot(&self, stamp: &RecordStamp) -> bool {
-        stamp.is_of_one_read
-            && !self.marks.contains_key(&(SNAPSHOT_ENDS, 0))
-            && self.has_all_rows
-            && self.marks.range((TRUNCATES, 0)..).next().is_none()
-            && !self.has_other_tables(stamp)
-            && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))
-    }
-
-    /// Whether this may be the first row of a snapshot that Debezium makes because it has no position, or cannot go on from it.
-    pub fn may_begin_anew(&self, stamp: &RecordStamp, is_of_new_task_run: bool) -> bool {
-        let has_changes = self.latest_micros.contains_key(&stamp.version.log);
-        let lacks_position = if is_postgres(&stamp.version) { stamp.is_understated } else { !has_changes };
-        stamp.is_of_one_read
-            && (is_of_new_task_run
-                || (lacks_position && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))))
-    }
-
     /// Whether every record so far is from the same connector and database.
     pub fn has_only_log(&self, log: u32) -> bool {
         self.marks.range((SNAPSHOTS, 0)..).all(|(&(_, own), _)| own == log)
@@ -336,18 +285,6 @@ impl TakenChanges {
         };
         let is_late = !self.starts_from(version) && self.marks.range((SNAPSHOTS, 0)..).any(|(_, mark)| is_after(mark));
         if is_late { RecordVerdict::LateTruncate } else { RecordVerdict::New }
-    }
-
-    /// Connect's producer may send a batch twice. The changes in it are dropped as repeats, so the rows before them must be too.
-    fn judge_snapshot_row(&self, key: u64, version: &ChangeVersion, own: Option<&ChangeVersion>) -> RecordVerdict {
-        let was_sent_later = |it: &ChangeVersion| it.log == version.log && it.sent_at_micros > version.sent_at_micros;
-        match self.recent.get(key) {
-            Some(last) if was_sent_later(last) => RecordVerdict::Outdated,
-            None if self.may_recall && !self.recent.has_forgotten && own.is_some_and(was_sent_later) => {
-                RecordVerdict::NeedsRecall
-            }
-            _ => RecordVerdict::New,
-        }
     }
 
     fn judge_change(&self, key: u64, stamp: &RecordStamp, reader: &PartitionReader) -> RecordVerdict {
@@ -457,23 +394,6 @@ impl TakenChanges {
         }
     }
 
-    fn note_reading(&mut self, row: &ChangeVersion) {
-        let of = (LATER_SNAPSHOTS, row.log);
-        let is_later = self.marks.contains_key(&of)
-            || self.latest_micros.contains_key(&row.log)
-            || self.mark(SNAPSHOTS, row.log).is_some_and(|earlier| earlier.position != row.position);
-        if is_later && row.log != 0 && read_at_micros(row) > 0 {
-            self.marks.entry(of).or_default().latest_micros = read_at_micros(row);
-            self.uncommitted.insert(of);
-        }
-    }
-
-    /// Whether this is a change that an earlier snapshot may have had already.
-    pub fn is_replayed(&self, version: &ChangeVersion) -> bool {
-        let reading = self.marks.get(&(LATER_SNAPSHOTS, version.log)).filter(|_| !version.is_snapshot);
-        reading.is_some_and(|it| version.changed_at_micros <= it.latest_micros.saturating_add(READING_MICROS))
-    }
-
     fn note_key(&mut self, stamp: &RecordStamp) {
         let Some(key) = stamp.key else { return };
         self.recent.insert(key, stamp.version);
@@ -503,11 +423,6 @@ impl TakenChanges {
     fn set_flag(&mut self, flag: i32) {
         self.marks.entry((flag, 0)).or_default().latest_micros = 1;
         self.uncommitted.insert((flag, 0));
-    }
-
-    /// If so, the table may already have what this change does.
-    pub fn has_snapshot_after(&self, version: &ChangeVersion) -> bool {
-        self.marks_of(SNAPSHOTS).any(|snapshot| precedes(version, snapshot))
     }
 
     /// Whether Connect has got as far again, or its database has gone on in another log.
@@ -550,63 +465,4 @@ impl TakenChanges {
         self.marks.range((0, 0)..).for_each(|(_, mark)| self.recent.raise_floor(&mark.version));
         self.may_recall = false;
     }
-
-    /// How many of each partition's last records [`Self::recall`] has room for.
-    pub fn records_to_recall(&self) -> i64 {
-        self.recent.capacity.div_ceil(self.partitions).max(4) as i64
-    }
-
-    /// Learns the recent keys anew, from the last records that each partition has passed.
-    pub fn recall(&mut self, tails: Vec<PartitionTail>) {
-        self.recent = RecentKeys { capacity: self.recent.capacity, ..RecentKeys::default() };
-        for PartitionTail { partition, is_whole, stamps } in tails {
-            let mut seen = BTreeMap::<u32, Mark>::new();
-            for (at, RecordStamp { kind, key, version, .. }) in stamps.iter().enumerate() {
-                match (kind, *key) {
-                    (RecordKind::Truncate, _) if self.lacks_marks => self.raise_mark(TRUNCATES, version),
-                    (RecordKind::Tombstone, Some(key)) if at > 0 && stamps[at - 1].key != Some(key) => {
-                        self.recent.insert(key, *version)
-                    }
-                    (RecordKind::Upsert | RecordKind::Delete, Some(key))
-                        if version.log != 0 && !version.is_snapshot =>
-                    {
-                        if !is_whole && !seen.contains_key(&version.log) {
-                            self.recent.raise_floor(version);
-                        }
-                        seen.entry(version.log).or_default().raise(version, 0);
-                        // One that is past the mark was not written here, and may have been put off.
-                        let mark = self.marks.get(&(partition, version.log)).filter(|_| !self.lacks_marks);
-                        if mark.is_some_and(|mark| precedes(&mark.version, version)) {
-                            continue;
-                        }
-                        // Without marks, every record was written, so the table has the last and not the greatest.
-                        if self.lacks_marks || self.recent.get(key).is_none_or(|last| !precedes(version, last)) {
-                            self.recent.insert(key, *version);
-                        }
-                        if self.lacks_marks {
-                            self.raise_mark(partition, version);
-                        }
-                    }
-                    _ => {}
-                }
-            }
-            // The tail may be all repeats, or Kafka may have deleted it.
-            let is_unseen = |mark: &&ChangeVersion| seen.get(&mark.log).is_none_or(|it| precedes(&it.version, mark));
-            for mark in Vec::from_iter(self.marks_of(partition).filter(is_unseen).copied()) {
-                self.recent.raise_floor(&mark);
-            }
-        }
-        self.may_recall = false;
-        if !self.lacks_marks {
-            self.recalled_marks = self.marks.range((0, 0)..).map(|(_, mark)| mark.version).collect();
-        }
-        self.lacks_marks = false;
-    }
-}
-
-pub(super) struct PartitionTail {
-    pub partition: i32,
-    /// Whether the partition has never had an earlier record.
-    pub is_whole: bool,
-    pub stamps: Vec<RecordStamp>,
 }

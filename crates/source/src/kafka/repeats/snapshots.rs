@@ -1,0 +1,66 @@
+//! What a snapshot means to a table that has taken other records: whether it begins anew, and which changes it may have had already.
+
+use silt_core::catalog::ChangeVersion;
+
+use super::{LATER_SNAPSHOTS, RecordVerdict, SNAPSHOT_ENDS, SNAPSHOTS, TRUNCATES, TakenChanges};
+use crate::kafka::stamp::{READING_MICROS, RecordStamp, is_postgres, precedes, read_at_micros};
+
+impl TakenChanges {
+    /// A snapshot that a signal asks for looks the same, and may have only some of the rows. So the earlier one must be unfinished.
+    pub(super) fn restarts_snapshot(&self, stamp: &RecordStamp) -> bool {
+        stamp.is_of_one_read
+            && !self.marks.contains_key(&(SNAPSHOT_ENDS, 0))
+            && self.has_all_rows
+            && self.marks.range((TRUNCATES, 0)..).next().is_none()
+            && !self.has_other_tables(stamp)
+            && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))
+    }
+
+    /// Whether this may be the first row of a snapshot that Debezium makes because it has no position, or cannot go on from it.
+    pub fn may_begin_anew(&self, stamp: &RecordStamp, is_of_new_task_run: bool) -> bool {
+        let has_changes = self.latest_micros.contains_key(&stamp.version.log);
+        let lacks_position = if is_postgres(&stamp.version) { stamp.is_understated } else { !has_changes };
+        stamp.is_of_one_read
+            && (is_of_new_task_run
+                || (lacks_position && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))))
+    }
+
+    /// Connect's producer may send a batch twice. The changes in it are dropped as repeats, so the rows before them must be too.
+    pub(super) fn judge_snapshot_row(
+        &self,
+        key: u64,
+        version: &ChangeVersion,
+        own: Option<&ChangeVersion>,
+    ) -> RecordVerdict {
+        let was_sent_later = |it: &ChangeVersion| it.log == version.log && it.sent_at_micros > version.sent_at_micros;
+        match self.recent.get(key) {
+            Some(last) if was_sent_later(last) => RecordVerdict::Outdated,
+            None if self.may_recall && !self.recent.has_forgotten && own.is_some_and(was_sent_later) => {
+                RecordVerdict::NeedsRecall
+            }
+            _ => RecordVerdict::New,
+        }
+    }
+
+    pub(super) fn note_reading(&mut self, row: &ChangeVersion) {
+        let of = (LATER_SNAPSHOTS, row.log);
+        let is_later = self.marks.contains_key(&of)
+            || self.latest_micros.contains_key(&row.log)
+            || self.mark(SNAPSHOTS, row.log).is_some_and(|earlier| earlier.position != row.position);
+        if is_later && row.log != 0 && read_at_micros(row) > 0 {
+            self.marks.entry(of).or_default().latest_micros = read_at_micros(row);
+            self.uncommitted.insert(of);
+        }
+    }
+
+    /// Whether this is a change that an earlier snapshot may have had already.
+    pub fn is_replayed(&self, version: &ChangeVersion) -> bool {
+        let reading = self.marks.get(&(LATER_SNAPSHOTS, version.log)).filter(|_| !version.is_snapshot);
+        reading.is_some_and(|it| version.changed_at_micros <= it.latest_micros.saturating_add(READING_MICROS))
+    }
+
+    /// If so, the table may already have what this change does.
+    pub fn has_snapshot_after(&self, version: &ChangeVersion) -> bool {
+        self.marks_of(SNAPSHOTS).any(|snapshot| precedes(version, snapshot))
+    }
+}
