@@ -589,6 +589,16 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-427: A blocking snapshot amid deletes leaves a false warning](bugs/a-427-false-alarm-after-a-snapshot.md)
 - [A-429: A column that returns in a shared topic is wrong in silence](bugs/a-429-columns-of-a-shared-topic.md)
 - [Y-61: A snapshot of some rows ends the warning about a column](bugs/y-61-partial-snapshot-ends-a-warning.md)
+- [Y-64: A snapshot in the middle of a transaction hangs a Kafka source](bugs/y-64-a-snapshot-amid-a-transaction.md)
+- [Y-65: A column that becomes TEXT keeps Debezium's spelling](bugs/y-65-a-column-that-becomes-text.md)
+- [Y-66: Many changes and a snapshot of some rows end a warning](bugs/y-66-a-busy-table-ends-a-warning.md)
+- [Y-67: A change of key just before a blocking snapshot stops the source](bugs/y-67-a-change-of-key-before-a-snapshot.md)
+- [A-720: An unchanged small array becomes null if it has left its row](bugs/a-720-a-small-array-that-left-its-row.md)
+- [A-721: A column that returns between two snapshots of some rows gets no warning](bugs/a-721-a-column-returns-between-snapshots.md)
+- [A-722: A lost change is dropped once every partition has got past it](bugs/a-722-marks-of-several-runs.md)
+- [A-723: A compacted topic drops the changes that a crash had lost](bugs/a-723-lost-changes-in-a-compacted-topic.md)
+- [Y-68: The first transaction after a restore loses all but its first change](bugs/y-68-the-first-transaction-after-a-restore.md)
+- [A-725: A snapshot's rows before a crash of Connect hang a table, or let rows go back](bugs/a-725-a-snapshot-before-a-rewind.md)
 - [Y-63: Some repeated snapshots leave deleted rows with no warning](bugs/y-63-repeated-snapshot-goes-uncounted.md)
 - [A-520: An update turns an array of 600 bytes into null](bugs/a-520-array-in-a-crowded-row.md)
 - [A-521: Records with no key double a row](bugs/a-521-records-with-no-key.md)

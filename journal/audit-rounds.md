@@ -54,7 +54,7 @@ These leads have no case:
 - `UNDROP` gets `40001` after an unrelated rename of a schema, and in the transaction that renames its own.
 - `silt restore --from`, killed after its copy, asks for `silt up`, where the manual says to run it again.
 - Erased values stay in a restore's saved state and a dropped view's saved rollup, apparently until the next sweep.
-- A column from Kafka that becomes `TEXT` keeps Debezium's spelling, such as `1.0E7`.
+- A column from Kafka that becomes `TEXT` keeps Debezium's spelling, such as `1.0E7`. That has since become [Y-65](bugs/y-65-a-column-that-becomes-text.md).
 - A log node that restarted just before its leader was cut off stayed below its floor for 20 s.
 
 ## The seventeenth round

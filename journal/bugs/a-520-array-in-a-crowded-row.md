@@ -9,6 +9,6 @@ But PostgreSQL moves out the largest value of any row of over 2 kB.
 
 **Fix.** The source also stops if the array had over 1,500 bytes together with the row's values of up to twice its size.
 
-**Cost.** So does a true null in place of such an array. Sizes are Silt's, so the limit has a margin, and is no proof. An array that was moved out beside values which have since shrunk is still missed.
+**Cost.** So does a true null in place of such an array. Sizes are Silt's, so the limit has a margin, and is no proof. What it misses is [A-720](a-720-a-small-array-that-left-its-row.md).
 
 **Tests.** The cases of A-520 in `tests/bugs/cases.txt`.

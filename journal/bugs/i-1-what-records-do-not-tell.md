@@ -14,7 +14,7 @@ PostgreSQL gave them, a generated column became null, and intervals were rough.
 - An update that has its old row, as from MySQL or under `REPLICA IDENTITY FULL`, shows an older row's true value. If the table has another, `error` says so until a snapshot. About 30 rows are looked up, among the first 10,000 changes after a new column or a start.
 
 **Open.** In each of these pairs the two histories give the same records and leave other rows, so no reader of the topic can be right for both.
-`tests/bugs/topic_twins.py` shows that for the first four with a real Debezium, [as for Y-53](y-53-what-a-topic-cannot-show.md).
+`tests/bugs/topic_twins.py` shows that for all five with a real Debezium, [as for Y-53](y-53-what-a-topic-cannot-show.md).
 
 | one history | the other |
 |---|---|

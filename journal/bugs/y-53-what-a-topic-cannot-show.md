@@ -20,4 +20,8 @@ A first twin failed: a signal from a file gave the snapshot the position of the 
 **Y-54: the restore is missed.** The records have rising positions and times, and no timeline. Ids of transactions need not go back, and they do go back after any long transaction.
 Only the server could tell, and a direct source asks it.
 
+A part of it was no twin, and is fixed. A change was compared only with the last one of its own partition, so a restore was missed though another partition or topic showed it.
+`log_ends.rs` now stops the source at a change of PostgreSQL that is behind the furthest of all, but was sent after it, and made over a second later. The cases are in `tests/bugs/topic_restores.py`.
+MySQL's changes have the times at which their statements began, so there a long one would stop the source falsely, and each partition is still judged alone.
+
 **Y-56: the new column gets the other's values.** It is noticed if a snapshot has had both columns. Refusing to follow renames would trade it for [a false alarm at each](a-346-column-sent-in-place-of-another.md).

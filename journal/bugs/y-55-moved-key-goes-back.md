@@ -22,4 +22,4 @@ Where Kafka has already deleted records of that stretch, the partition's own mar
 
 **Tests.** The cases of Y-55 in `tests/bugs/cases.txt`.
 
-That test's load, with 101 topics, has not been run again since.
+A later test found two holes in this fix: [A-722](a-722-marks-of-several-runs.md) and [A-723](a-723-lost-changes-in-a-compacted-topic.md).

@@ -1,11 +1,17 @@
-"""Seeded writes, DDL and faults, through a real Debezium. SILT_SEED and SILT_STEPS choose another run than CI's.
+"""Seeded writes, DDL and faults, through a real Debezium. SILT_SEED chooses another run than CI's, and SILT_STEPS a mix of all steps:
+
+    SILT_SEED=7 SILT_STEPS=15 .venv/bin/python tests/bugs/run.py target/debug/silt random_writes_ddl_and_faults_leave_every_read_right
 
 Every write gives its row a new `n`, and a trigger keeps every version that a row has had. Each read must show only such versions, and
 no key may go back to an earlier one, or return with the one that it had when it went. One source has the table to itself, and the
 other is a shard. Both must end equal to PostgreSQL, with no stop and no `error`.
+
+Three steps may require an `error`: a restore, a rename and a blocking snapshot. Each ends by holding the writers. A mirror must then be
+equal or name that step's cause, and the manual's remedy must make it equal.
 """
 
 import contextlib
+import json
 import os
 import random
 import signal
@@ -14,24 +20,29 @@ import threading
 import time
 
 import psycopg
+from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewPartitions
 
 from harness import Cluster, case, happens, outcome, until
 from kafka import Broker, Connect
 from source_debezium import LARGE_TEXT, follow
-from sources import Origin, rows, state
+from source_history import RestorableOrigin
+from source_kafka_unsent import SIGNALS
+from sources import rows, state
 
 TOPIC = "a.public.t"
 MIRRORS = {"s": "public.t", "shard": "shards.t"}
 SCRIPT = f"""
-    CREATE TABLE t (id int PRIMARY KEY, n bigserial, note text);
+    {SIGNALS};
+    CREATE TABLE marks (id int PRIMARY KEY); INSERT INTO marks VALUES (1);
+    CREATE TABLE t (id int PRIMARY KEY, n bigserial, tag float8 DEFAULT random(), note text);
     CREATE TABLE versions (id bigint, n bigint, digest text, place bigserial);
     CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO versions VALUES (NEW.id, NEW.n, md5(NEW.note)); RETURN NEW; END';
     CREATE TRIGGER keep AFTER INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep();
     INSERT INTO t (id, note) SELECT id, id || {LARGE_TEXT} FROM generate_series(1, 40) id"""
 
 
-def random_write(dice):
+def random_write(dice, may_truncate):
     one, other = (1 + int(dice.random() ** 2 * 60) for _ in range(2))
 
     def move(old, new):
@@ -44,7 +55,7 @@ def random_write(dice):
         f"DELETE FROM t WHERE id = {one}": 25,
         move(one, -1) + move(other, one) + move(-1, other): 30,
         "UPDATE t SET n = DEFAULT": 3,
-        "TRUNCATE t": 1,
+        "TRUNCATE t": may_truncate,
     }
     return dice.choices(list(writes), list(writes.values()))[0]
 
@@ -53,26 +64,37 @@ class Run:
     def __init__(self, origin, broker, connect, cluster, seed):
         self.origin, self.broker, self.connect, self.cluster, self.seed = origin, broker, connect, cluster, seed
         self.owner, self.client = origin.owner(), cluster.connect()
-        self.partitions, self.columns = 3, ["id", "n", "md5(note)"]
+        self.partitions, self.columns = 3, ["id", "n", "tag", "md5(note)"]
         self.seen, self.successions, self.done = set(), [], []
         self.is_over = threading.Event()
+        self.turns = [threading.Lock() for _ in range(2)]
+        self.may_truncate = True
+        # For each `n`, its row and its place in the order of all versions. It keeps those that a restore has undone.
+        self.versions = {}
+        # It is odd while rows may go back, or have another's large value.
+        self.era = 0
 
     def capture(self):
-        self.connect.capture(self.origin, "a", {"table.include.list": "public.t", "producer.override.metadata.max.age.ms": 3000})
+        settings = {"table.include.list": "public.t,public.signals,public.marks", "producer.override.metadata.max.age.ms": 3000}
+        self.connect.capture(self.origin, "a", settings | {"signal.data.collection": "public.signals", "incremental.snapshot.chunk.size": 8})
 
     def write(self, number):
         dice = random.Random(f"{self.seed} {number}")
         writer = self.origin.owner()
         while not self.is_over.wait(0.05):
-            # The pause makes transactions commit in another order than they began. A deadlock only loses one.
-            outcome(writer, f"{random_write(dice)}; SELECT pg_sleep({dice.random() / 20}); {random_write(dice)}")
+            with self.turns[number]:
+                first, second = (random_write(dice, self.may_truncate) for _ in range(2))
+                # The pause makes transactions commit in another order than they began. A deadlock only loses one.
+                outcome(writer, f"{first}; SELECT pg_sleep({dice.random() / 20}); {second}")
             if writer.closed:
                 with contextlib.suppress(psycopg.Error):
                     writer = self.origin.owner()
 
     def read(self, table):
-        latest, present, client = {}, set(), self.cluster.connect()
+        latest, present, era, client = {}, set(), 0, self.cluster.connect()
         while not self.is_over.wait(0.03):
+            if era != self.era:
+                latest, era = {}, self.era
             answer = outcome(client, f"SELECT id, n, md5(note) FROM {table}")
             if client.closed:
                 time.sleep(1)
@@ -80,7 +102,9 @@ class Run:
                     client = self.cluster.connect()
                 except (psycopg.Error, RuntimeError):
                     continue
-            if isinstance(answer, list):
+            if isinstance(answer, list) and (era % 2 or era != self.era):
+                self.seen.update((id, n) for id, n, _ in answer)
+            elif isinstance(answer, list):
                 self.seen.update(answer)
                 for id, n, _ in answer:
                     if id in latest and (n != latest[id] or id not in present):
@@ -153,6 +177,136 @@ class Run:
     def recopy(self):
         self.alter("RECOPY TABLE t")
 
+    def rename_column(self):
+        """A change that the rename overtakes leaves a null."""
+        self.catch_up()
+        self.rename()
+        self.settle("in older rows")
+
+    def rename_column_as_connect_restarts(self):
+        self.catch_up()
+        with self.stopped():
+            self.rename()
+        self.settle("in older rows")
+
+    def incremental_snapshot(self):
+        """Debezium would send the rows that it had read before a TRUNCATE."""
+        with self.held():
+            self.may_truncate = False
+        self.catch_up()
+        self.snapshot("incremental")
+        self.may_truncate = True
+        self.settle()
+
+    def blocking_snapshot(self):
+        """Rows may go back for a while, and trade their large values: see A-522."""
+        self.catch_up()
+        with self.excused():
+            self.snapshot("blocking")
+            self.settle("note may be wrong")
+
+    def restore_database(self):
+        self.catch_up()
+        with self.excused():
+            with self.held(), self.stopped():
+                self.origin.save_disk()
+                self.owner = self.origin.owner()
+            # The restored log cannot pass this before its next change, which would be Y-54.
+            for _ in range(4):
+                self.origin.ask("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+            self.catch_up()
+            with self.held():
+                self.expect_right_or_told()
+                self.keep_versions()
+                with self.stopped():
+                    self.origin.restore_disk()
+                    self.origin.start()
+                    self.owner = self.origin.owner()
+                    self.owner.execute(f"SELECT setval('t_n_seq', {max(self.versions)})")
+                    self.forget_position()
+            for source in MIRRORS:
+                assert happens(lambda source=source: state(self.client, source)[0] == "failed", 150), self.describe(source)
+            with self.stopped():
+                self.broker.manage("delete_records", *(TopicPartition(TOPIC, number, -1) for number in range(self.partitions)))
+                self.forget_position()
+            self.recopy()
+            until(lambda: all(state(self.client, source)[0] != "failed" for source in MIRRORS))
+            self.settle()
+
+    def rename(self):
+        old, self.columns[2] = self.columns[2], f"tag{len(self.done)}"
+        self.migrate(f"RENAME {old} TO {self.columns[2]}")
+
+    def forget_position(self):
+        """Debezium then makes a new snapshot."""
+        until(lambda: self.connect.ask("DELETE", "connectors/a/offsets")[0] == 200, 120, "the end of Connect's position")
+        until(lambda: self.origin.ask("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots") == [], 120, "the end of the slot")
+
+    def snapshot(self, kind):
+        """Waits for its row of `marks`, which is read after `t`."""
+        with contextlib.closing(Consumer({"bootstrap.servers": self.broker.address, "group.id": "cases", "log_level": 0})) as consumer:
+
+            def marks():
+                return sum(consumer.get_watermark_offsets(TopicPartition("a.public.marks", number), 60)[1] for number in range(3))
+
+            before, asked = marks(), json.dumps({"type": kind, "data-collections": ["public.t", "public.marks"]})
+            self.owner.execute("INSERT INTO signals VALUES (random(), 'execute-snapshot', %s)", [asked])
+            until(lambda: marks() > before, 120, "the snapshot")
+
+    @contextlib.contextmanager
+    def held(self):
+        with self.turns[0], self.turns[1]:
+            yield
+
+    @contextlib.contextmanager
+    def excused(self):
+        self.era += 1
+        yield
+        self.era += 1
+
+    @contextlib.contextmanager
+    def stopped(self):
+        self.connect.ask("PUT", "connectors/a/stop")
+        until(lambda: b'"tasks":[]' in self.connect.ask("GET", "connectors/a/status")[1], 120, "the end of the task")
+        until(lambda: self.origin.ask("SELECT 1 FROM pg_stat_replication") == [], 120, "the end of the stream")
+        yield
+        self.connect.ask("PUT", "connectors/a/resume")
+        until(lambda: self.origin.ask("SELECT 1 FROM pg_stat_replication WHERE state = 'streaming'") == [(1,)], 120, "the stream")
+
+    def is_equal(self, table):
+        shown = f"(SELECT {', '.join(self.columns)} FROM {{}}) v"
+        return rows(self.client, shown.format(table)) == rows(self.owner, shown.format("t"))
+
+    def expect_right_or_told(self, cause=None):
+        """Returns whether any source has told of the cause."""
+        errors = {}
+
+        def holds(source):
+            errors[source] = state(self.client, source)[1]
+            return cause and cause in errors[source] if errors[source] else self.is_equal(MIRRORS[source])
+
+        for source in MIRRORS:
+            assert happens(lambda source=source: holds(source), 150), self.describe(source)
+        return any(errors.values())
+
+    def settle(self, cause=None):
+        self.catch_up()
+        with self.held():
+            if self.expect_right_or_told(cause):
+                self.done[-1] += " (told)"
+                self.snapshot("blocking")
+                self.expect_right_or_told()
+            # A change of key from within a second of a snapshot would be doubted.
+            time.sleep(1)
+        self.catch_up()
+        # Connect saves its position. Otherwise Debezium would obey a signal again after a crash.
+        with self.stopped():
+            pass
+
+    def keep_versions(self):
+        for id, n, digest in outcome(self.owner, "SELECT id, n, digest FROM versions ORDER BY place"):
+            self.versions.setdefault(n, ((id, n, digest), len(self.versions)))
+
     def migrate(self, change):
         until(lambda: outcome(self.owner, f"ALTER TABLE t {change}") == "ALTER TABLE")
 
@@ -178,12 +332,16 @@ class Run:
 STEPS = [Run.crash_connect] * 2 + [Run.add_partition] * 2
 STEPS += [Run.restart_task, Run.crash_broker, Run.crash_silt, Run.widen_key, Run.add_column, Run.pause, Run.recopy]
 MORE_STEPS = [Run.crash_database, Run.freeze_broker, Run.freeze_silt, Run.cut_off_broker, Run.drop_column, Run.add_partition, Run.crash_connect]
+SNAPSHOTS = [Run.rename_column, Run.incremental_snapshot, Run.blocking_snapshot]
+RESTORES = [Run.restore_database, Run.rename_column_as_connect_restarts]
 
 
 def take_steps(choices):
+    if "SILT_STEPS" in os.environ:
+        choices = STEPS + MORE_STEPS + 2 * (SNAPSHOTS + RESTORES)
     seed, steps = int(os.environ.get("SILT_SEED", "1")), int(os.environ.get("SILT_STEPS", len(choices)))
     dice = random.Random(seed)
-    with Origin() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
+    with RestorableOrigin() as origin, Broker() as broker, Connect(broker) as connect, Cluster() as cluster:
         run = Run(origin, broker, connect, cluster, seed)
         run.owner.execute(SCRIPT)
         run.capture()
@@ -209,16 +367,17 @@ def take_steps(choices):
             run.is_over.set()
             for thread in threads:
                 thread.join(60)
-        shown = f"(SELECT {', '.join(run.columns)} FROM {{}}) v"
-        run.expect(lambda table: rows(run.client, shown.format(table)) == rows(run.owner, shown.format("t")))
-        made_up = run.seen - set(outcome(run.owner, "SELECT id, n, digest FROM versions"))
+        run.expect(run.is_equal)
+        run.keep_versions()
+        made_up = run.seen - {row[:length] for row, _ in run.versions.values() for length in (2, 3)}
         assert run.seen and not made_up, f"with seed {seed}, reads had rows that PostgreSQL never had: {made_up!s:.300}"
         # A write may draw its `n` before it waits for the key, so only the trigger knows their order.
-        place = dict(outcome(run.owner, "SELECT n, place FROM versions"))
+        place = {n: place for n, (_, place) in run.versions.items()}
         for table, id, old, new, steps_done in run.successions:
             assert place[old] < place[new], f"with seed {seed}, row {id} of {table} went back from {old} to {new} after {run.done[:steps_done]}"
         for source in MIRRORS:
             assert happens(lambda source=source: state(run.client, source) == ("following", None), 150), run.describe(source)
+        print(f"With seed {seed}, reads saw {len(run.seen)} rows of {len(run.versions)} versions, through {run.done}")
 
 
 @case
@@ -229,3 +388,13 @@ def random_writes_ddl_and_faults_leave_every_read_right():
 @case
 def random_pauses_cuts_and_crashes_of_the_database_leave_every_read_right():
     take_steps(MORE_STEPS)
+
+
+@case
+def random_renames_and_snapshots_leave_the_rows_right_or_told_of():
+    take_steps(SNAPSHOTS)
+
+
+@case
+def a_restore_amid_random_writes_stops_the_source_until_it_is_mended():
+    take_steps(RESTORES)

@@ -154,9 +154,9 @@ def copies_of_random_topics_with_crashes_retries_and_moves_are_right():
         assert not wrong, f"the copies of seeds {wrong} are wrong"
 
 
-def crowded(broker, cluster):
+def crowded(broker, cluster, **settings):
     """The tables of a source share its memory, so with these a few thousand keys are very many."""
-    it = Followed(broker, cluster)
+    it = Followed(broker, cluster, **settings)
     for table in range(30):
         broker.create(f"u{table}")
         it.client.execute(f"CREATE TABLE u{table} (id int PRIMARY KEY)")
@@ -178,6 +178,60 @@ def a_lost_change_is_taken_though_its_key_moves_and_very_many_are_sent_again():
         for _ in "first", "repeated":
             it.take(sent(2, 1, 2, note="old"), sent(3, 0, 1, note="lost"), *many_keys(range(5, 6000), 1))
             assert (found := outcome(it.client, "SELECT * FROM t WHERE id < 5")) == [(1, "lost")], f"it has {found}"
+
+
+def lose_a_change_of_mysql(*runs, **settings):
+    """The first run loses change 3 from partition 1. Each later one sends these partitions their shares again, and its key is in 0."""
+
+    def logged(at, partition, run):
+        source = {"name": "db", "file": "binlog.000001", "pos": 100 * at, "row": 0, "gtid": f"0-1-{at}", "ts_ms": 1000}
+        value = {"before": None, "after": {"id": at}, "source": source, "op": "c", "ts_us": (run + 1) * 60_000_000 + at}
+        return sent(at, partition, at) | {"value": json.dumps(value)}
+
+    shares = [3, *range(4, 6000, 2), 6002], [*range(5, 6000, 2), 6001]
+    first_run = [logged(2, 1, 0), *(logged(at, 0, 0) for at in range(4, 6001, 2))]
+    with Broker() as broker, Cluster() as cluster:
+        it = crowded(broker, cluster, **settings)
+        it.take(*first_run)
+        for run, partitions in enumerate(runs, 1):
+            for partition in partitions:
+                it.take(*(logged(at, partition, run) for at in shares[partition]))
+        assert (found := outcome(it.client, "SELECT count(*), min(id) FILTER (WHERE id > 2) FROM t")) == [(6001, 3)], f"it has {found}"
+
+
+@case
+def a_lost_change_of_mysql_is_taken_though_every_partition_has_got_past_it():
+    """A-722"""
+    lose_a_change_of_mysql([1, 0])
+
+
+@case
+def a_lost_change_of_mysql_is_taken_from_a_compacted_topic_after_a_second_crash():
+    """A-722"""
+    lose_a_change_of_mysql([1], [0], **{"cleanup.policy": "compact"})
+
+
+def lose_first_changes(*alterations):
+    """A crash has lost all that partition 1 was sent, and the source restarts before that comes again."""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, **{"cleanup.policy": "compact"})
+        it.take(*many_keys(range(2, 401, 2), 0))
+        for how in alterations:
+            it.alter(how)
+        it.take(*many_keys(range(1, 400, 2), 1))
+        assert (found := outcome(it.client, "SELECT count(*) FROM t")) == [(400,)], f"it is {state(it.client)}, and has {found} rows"
+
+
+@case
+def the_first_changes_of_a_compacted_partition_outlast_a_crash_and_a_restart():
+    """A-723"""
+    lose_first_changes("RESUME")
+
+
+@case
+def the_first_changes_of_a_partition_outlast_a_crash_though_a_record_is_missing():
+    """A-723"""
+    lose_first_changes("SKIP TABLE t PARTITION 0 OFFSET 100", "RESUME")
 
 
 @case

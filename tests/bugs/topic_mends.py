@@ -133,3 +133,35 @@ def a_whole_snapshot_of_one_shard_raises_no_alarm():
 @case
 def a_whole_snapshot_of_one_shard_raises_no_alarm_control():
     snapshot_one_shard(False)
+
+
+def return_between_snapshots(*after_the_drop):
+    with following(TABLE) as it:
+
+        def snapshot_row_1():
+            before = outcome(it.client, "SELECT sequence FROM silt.sources")
+            ask(it, "incremental", "id = 1")
+            until(lambda: outcome(it.client, "SELECT sequence FROM silt.sources") != before, 120, "the snapshot")
+
+        it.run("SELECT")
+        it.owner.execute(alter("DROP a"))
+        it.run(*after_the_drop)
+        snapshot_row_1()
+        it.run("SELECT")
+        it.owner.execute(alter("ADD a int"))
+        snapshot_row_1()
+        it.run("SELECT")
+        it.expect_told("t.a may be wrong")
+        it.mend("id, a")
+
+
+@case
+def a_column_that_returns_between_two_snapshots_of_some_rows_is_told_of():
+    """A-721"""
+    return_between_snapshots("SELECT")
+
+
+@case
+def a_column_that_goes_and_returns_in_snapshots_of_some_rows_is_told_of():
+    """A-721"""
+    return_between_snapshots()

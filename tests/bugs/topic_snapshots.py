@@ -1,10 +1,12 @@
 """A snapshot may have only some of a table's rows. A source's `error` must tell of just those that no record accounts for."""
 
 import json
+import time
 
 from harness import Cluster, case, happens, outcome, until
 from kafka import Broker
 from source_debezium import LARGE_TEXT
+from source_kafka import UNAVAILABLE
 from source_kafka_order import TOPIC, Followed, sent
 from source_kafka_unsent import TABLE, following, snapshot
 from source_mysql import PORT
@@ -108,7 +110,8 @@ def trade_keys(kind):
         for id in range(1000, 2000, 2):
             moves = (id, 0), (id + 1, id), (0, id + 1)
             it.owner.execute("".join(f"UPDATE t SET id = {new} WHERE id = {old};" for old, new in moves) + "SELECT pg_sleep(0.01)")
-        it.run("SELECT")
+        # The first row may come in the snapshot, and so before the changes.
+        it.run("SELECT", "SELECT")
         expect_right_or_told(it, "id, left(note, 4)")
         return state(it.client)[1]
 
@@ -163,3 +166,123 @@ def a_row_does_not_go_back_after_a_blocking_snapshot_though_debezium_stalls():
         it.take(sent(1, 0, 1, note="a"), read_row("c", 2, read_at=10))
         broker.send(TOPIC, sent(3, 0, 1, note="b"))
         assert not happens(lambda: outcome(it.client, "SELECT note FROM t") == [("b",)], 40), "the row has gone back"
+
+
+def streamed(record, commit, lsn, sent_at, **source):
+    """The record as one of the transaction after that commit."""
+    value = json.loads(record["value"])
+    value["source"] |= {"sequence": json.dumps([commit and str(commit), str(lsn)]), "lsn": lsn, **source}
+    return record | {"value": json.dumps(value | {"ts_us": sent_at})}
+
+
+def moved(old, new, commit, lsn, made_at):
+    """Each key is in the partition of its remainder."""
+    halves = sent(1, old % 3, old, "d", made_at, "newkey"), sent(1, new % 3, new, "c", made_at, "oldkey", note=UNAVAILABLE)
+    return [streamed(half, commit, lsn, made_at + lsn) for half in halves]
+
+
+def read_rows(ids, commit, lsn, made_at, sent_at=None):
+    read = (sent(1, id % 3, id, "r", made_at, note=str(id)) for id in ids)
+    return [streamed(row, commit, lsn, sent_at or made_at, snapshot="last" if id == ids[-1] else "true") for id, row in zip(ids, read, strict=True)]
+
+
+def take_together(it, *records):
+    it.alter("PAUSE")
+    until(lambda: state(it.client)[0] == "paused")
+    it.broker.send(TOPIC, *(record | {"timestamp": int(time.time()) * 1000 + at} for at, record in enumerate(records)))
+    it.alter("RESUME")
+
+
+def move_keys_behind_a_snapshot(commit, lsn):
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 3)
+        take_together(it, *read_rows([2, 3, 1], commit, lsn, 10), *moved(1, 5, commit, 300, 5), *moved(3, 6, commit, 400, 5))
+        wanted = [(2, "2"), (5, "1"), (6, "3")]
+        assert happens(lambda: outcome(it.client, "TABLE t ORDER BY id") == wanted, 40), f"it is {state(it.client)}, and has {rows(it.client, 't')}"
+        if not commit:
+            assert not happens(lambda: state(it.client)[1], 3), f"the rows are right, but it is {state(it.client)}"
+
+
+@case
+def a_snapshot_amid_a_transaction_that_changes_keys_does_not_hang_the_source():
+    """Y-64"""
+    move_keys_behind_a_snapshot(100, 200)
+
+
+@case
+def a_first_snapshot_that_changes_of_keys_overtake_neither_hangs_nor_is_doubted():
+    """Y-64. Their transaction began before the snapshot's position."""
+    move_keys_behind_a_snapshot(None, 500)
+
+
+@case
+def a_key_that_moves_while_a_snapshot_stalls_is_told_of():
+    """A-522. The rows are read five seconds after their time, and the first key had been used again by then."""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 3)
+        it.take(sent(1, 1, 1, "c", note="old"))
+        it.take(*read_rows([1, 2], 200, 200, 10, sent_at=5_000_000))
+        it.take(*moved(1, 2, 200, 300, 3_000_000))
+        assert happens(lambda: "note may be wrong" in (state(it.client)[1] or ""), 30), f"it is {state(it.client)}, and has {rows(it.client, 't')}"
+
+
+@case
+def very_many_changes_and_a_snapshot_of_some_rows_do_not_end_a_warning():
+    """Y-66"""
+
+    def declared(at, id, op="u", columns=("id", "note")):
+        record = sent(at, 0, id, op, time=at * 1000)
+        row = {"type": "struct", "field": "after", "fields": [{"type": "int32" if name == "id" else "string", "field": name} for name in columns]}
+        return record | {"value": json.dumps({"schema": {"fields": [row]}, "payload": json.loads(record["value"])}, separators=",:")}
+
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 1)
+        it.take(declared(1, 1), declared(2, 2), declared(3, 1, columns=["id"]))
+        for first in range(4, 101_000, 20_200):
+            it.take(*(declared(at, 1) for at in range(first, first + 20_200)))
+        until(lambda: "t.note may be wrong" in (state(it.client)[1] or ""))
+        it.take(declared(200_000, 1, "r"))
+        assert not happens(lambda: not state(it.client)[1], 8), "the warning has gone"
+        it.take(declared(300_000, 1, "r"), declared(300_000, 2, "r"))
+        it.expect((1, None), (2, None))
+
+
+@case
+def a_key_that_changes_just_before_a_blocking_snapshot_does_not_stop_the_source():
+    """Y-67"""
+    with following(f"CREATE TABLE busy (id int PRIMARY KEY); {TABLE}; {alter('REPLICA IDENTITY FULL')}") as it:
+        asked = json.dumps({"type": "blocking", "data-collections": ["public.t"]})
+        signal = f"INSERT INTO signals VALUES ('1', 'execute-snapshot', '{asked}'); INSERT INTO busy SELECT generate_series(1, 20000)"
+        it.run("SELECT", f"{signal}; UPDATE t SET id = 3 WHERE id = 1", "SELECT")
+        it.expect_right("id, a")
+
+
+def resend_behind_a_snapshot(it, *before_the_snapshot):
+    """A crash loses the new half of key 1. That comes again in partition 0, behind a row of an incremental snapshot."""
+    it.take(sent(1, 1, 1, "c"), sent(2, 0, 3, "c", note="1"), sent(3, 1, 4, "c"))
+    halves = sent(10, 2, 1, "d", half="newkey"), sent(10, 0, 2, "c", half="oldkey")
+    take_together(it, *before_the_snapshot, sent(20, 0, 3, "r", note="3"), sent(15, 1, 4, note="later"), *halves)
+    is_taken = happens(lambda: outcome(it.client, "SELECT note FROM t WHERE id = 4") == [("later",)], 60)
+    assert is_taken, f"it is {state(it.client)}, and has {rows(it.client, 't')}"
+
+
+@case
+def a_change_of_key_that_comes_again_behind_a_snapshot_does_not_hang_the_source():
+    """A-725"""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 3)
+        resend_behind_a_snapshot(it, sent(16, 0, 3, note="3"))
+        it.take(sent(16, 0, 3, note="3"), sent(21, 1, 4, note="last"))
+        it.expect_of_a_copy_too((2, None), (3, "3"), (4, "last"))
+
+
+@case
+def changes_that_were_put_off_do_not_take_a_row_back_from_a_snapshot():
+    """A-725"""
+    with Broker() as broker, Cluster() as cluster:
+        it, changes = Followed(broker, cluster, 3), [sent(16, 0, 3, note="2"), sent(17, 0, 3, note="3")]
+        resend_behind_a_snapshot(it, *changes)
+        broker.send(TOPIC, changes[0])
+        assert not happens(lambda: outcome(it.client, "SELECT note FROM t WHERE id = 3") == [("2",)], 2), "the row has gone back"
+        it.broker.send(TOPIC, changes[1], sent(21, 1, 4, note="last"))
+        it.expect((2, None), (3, "3"), (4, "last"))

@@ -15,6 +15,7 @@ from kafka import Broker, Connect
 from source_history import RestorableOrigin
 from source_kafka_unsent import SIGNALS
 from sources import rows
+from topic_values import addresses_beside_a_text
 
 CLOCK = r'(?<="ts_.s":)\d+'
 TRANSACTION = r'(?<="txId":)\d+'
@@ -28,7 +29,7 @@ class History:
 
     def __init__(self, origin, broker, connect, name):
         self.origin, self.broker, self.connect, self.name = origin, broker, connect, name
-        self.topic = f"{name}.public.t"
+        self.topic, self.settings = f"{name}.public.t", {}
 
     def begin(self, script, sent):
         self.broker.create(self.topic)
@@ -37,7 +38,7 @@ class History:
         self.await_records(sent)
 
     def capture(self):
-        self.connect.capture(self.origin, self.name, {"signal.data.collection": "public.signals"})
+        self.connect.capture(self.origin, self.name, {"signal.data.collection": "public.signals", **self.settings})
         self.await_streaming()
 
     def await_streaming(self):
@@ -113,6 +114,46 @@ def the_defaults_of_some_types_leave_no_trace_control():
     defaults = {"numeric": "0", "int[]": "'{1,2}'", "bytea": "'a'", "inet": "'10.0.0.1'", "timestamptz": "'infinity'"}
     added = (", ".join(f"ADD c{at} {kind} DEFAULT {value if is_given else 'NULL'}" for at, (kind, value) in enumerate(defaults.items())) for is_given in (True, False))
     expect_twins(*(migration(f"ALTER TABLE t {columns}", f"5, 5, {', '.join(defaults.values())}") for columns in added))
+
+
+@case
+def the_default_of_a_domain_and_the_padding_of_a_char_leave_no_trace_control():
+    """A-525"""
+    script = f"{TABLE}; CREATE DOMAIN seven AS int DEFAULT 7"
+    added = "ADD c char(3) DEFAULT 'a', ADD d seven", "ADD c text DEFAULT 'a', ADD d int"
+    expect_twins(*(migration(f"ALTER TABLE t {columns}", "5, 5, 'abc', 5", script) for columns in added))
+
+
+@case
+def a_last_column_that_is_no_longer_excluded_leaves_no_trace_control():
+    """I-1"""
+
+    def history(is_excluded):
+        def run(it):
+            it.settings = {"column.exclude.list": "public.t.x"}
+            it.begin(f"{TABLE}; ALTER TABLE t ADD x int; UPDATE t SET x = a" if is_excluded else TABLE, 3)
+            it.run("INSERT INTO t VALUES (4, 4)", 4)
+            with it.stopped():
+                it.connect.capture(it.origin, it.name, {"signal.data.collection": "public.signals"})
+            it.run("ALTER TABLE t ADD IF NOT EXISTS x int; INSERT INTO t VALUES (5, 5, 5)", 5)
+
+        return run
+
+    expect_twins(history(True), history(False))
+
+
+@case
+def an_array_of_addresses_that_is_left_out_looks_like_a_null_control():
+    """A-720"""
+
+    def history(kind, change):
+        def run(it):
+            it.begin(addresses_beside_a_text(kind), 1)
+            it.run(f"UPDATE t SET {change}", 2)
+
+        return run
+
+    expect_twins(history("inet", "n = 1"), history("text", "n = 1, ships_to = NULL"))
 
 
 @case

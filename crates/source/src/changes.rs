@@ -142,7 +142,9 @@ impl SentChange {
 const NEVER_LARGE_BYTES: usize = 100;
 /// Where Debezium usually has a stand-in, a null is doubted only after a value that would take half of such a row.
 const SURELY_LARGE_BYTES: usize = 1000;
-/// Or after one that would take most of it, with those values that PostgreSQL need not have moved out first.
+/// An array of enums is known to have none, so a tenth of the row is enough.
+const LARGE_ENUMS_BYTES: usize = 200;
+/// Either is also doubted if it would take most of the row, with those values that PostgreSQL need not have moved out first.
 const CROWDED_ROW_BYTES: usize = 1500;
 
 /// Debezium has one for these arrays, but not for others that look the same in a record, such as those of enums or addresses.
@@ -205,12 +207,18 @@ impl MirrorChanges {
     }
 
     /// `old_row` has the bytes of each value that the row had.
-    fn check_truly_null(&self, column: usize, old_value: &[u8], old_row: impl Iterator<Item = usize>) -> Result<()> {
+    fn check_truly_null(
+        &self,
+        column: usize,
+        is_of_enums: bool,
+        old_value: &[u8],
+        old_row: impl Iterator<Item = usize>,
+    ) -> Result<()> {
         // A far larger value stays in the row only if it compresses to less than this one.
         let kept_bytes: usize =
             old_row.map(|bytes| if bytes <= 2 * old_value.len() { bytes } else { old_value.len() }).sum();
         let is_likely_null = usually_has_stand_in(self.origin.columns[column].held_as)
-            && old_value.len() <= SURELY_LARGE_BYTES
+            && old_value.len() <= if is_of_enums { LARGE_ENUMS_BYTES } else { SURELY_LARGE_BYTES }
             && kept_bytes <= CROWDED_ROW_BYTES;
         if is_likely_null || old_value.len() <= NEVER_LARGE_BYTES {
             return Ok(());
@@ -251,7 +259,7 @@ impl MirrorChanges {
                     self.encoded.set(column, None)?;
                 }
                 SentValue::Unchanged => out.rows.set(out.targets[column], stored[out.targets[column]]),
-                SentValue::NullOrUnchanged => {
+                SentValue::NullOrUnchanged { is_of_enums } => {
                     out.set(column, None)?;
                     if let Some(Datum::Bytes(old_value)) = stored.get(out.targets[column]) {
                         let bytes = |value: &Datum<'_>| match value {
@@ -259,7 +267,7 @@ impl MirrorChanges {
                             Datum::Bytes(bytes) => bytes.len(),
                             _ => size_of::<u64>(),
                         };
-                        self.check_truly_null(column, old_value, stored.iter().map(bytes))?;
+                        self.check_truly_null(column, *is_of_enums, old_value, stored.iter().map(bytes))?;
                     }
                 }
             }
@@ -294,10 +302,13 @@ impl MirrorChanges {
                         (SentValue::Unchanged, SentValue::Null) if !self.origin.topic.name.is_empty() => {
                             return Err(self.value_is_missing(column));
                         }
-                        (SentValue::Unchanged, old) | (SentValue::NullOrUnchanged, old @ SentValue::Null) => *new = old,
-                        (SentValue::NullOrUnchanged, SentValue::Text(old_value)) => {
+                        (SentValue::Unchanged, old) | (SentValue::NullOrUnchanged { .. }, old @ SentValue::Null) => {
+                            *new = old
+                        }
+                        (&SentValue::NullOrUnchanged { is_of_enums }, SentValue::Text(old_value)) => {
                             self.check_truly_null(
                                 column,
+                                is_of_enums,
                                 &old_value,
                                 replaced.values.iter().map(SentValue::text_bytes),
                             )?;

@@ -17,7 +17,9 @@ use super::batches::{KafkaRecord, KeyChangeHalf};
 use super::json::{ConnectSchema, JsonMembers, no_envelope, parse, text_of, unwrapped};
 use super::shapes::{self, DeclaredColumn, Forerunner, KEY_REMEDY};
 use super::stamp::{RecordStamp, compare_at_best, hash_of, is_postgres};
-use super::values::{SentSpelling, is_blank, is_rough_interval, is_unavailable, may_lack_stand_in};
+use super::values::{
+    SentSpelling, is_array_of_enums, is_blank, is_respelled, is_rough_interval, is_unavailable, may_lack_stand_in,
+};
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::cannot_follow;
@@ -181,9 +183,9 @@ impl TopicReader {
             return Ok(());
         }
         let JsonMembers(before) = parse(before.map_or("{}", RawValue::get))?;
-        for ((value, column), _) in nulls {
+        for ((value, column), spelling) in nulls {
             if !before.iter().any(|(name, json)| *name == column.name && !matches!(*json, "null" | "[]")) {
-                *value = SentValue::NullOrUnchanged;
+                *value = SentValue::NullOrUnchanged { is_of_enums: is_array_of_enums(spelling) };
             }
         }
         Ok(())
@@ -230,11 +232,20 @@ impl TopicReader {
     fn learn(&mut self, schema: &[u8], declared: Vec<DeclaredColumn>) -> &KnownSchema {
         let columns = declared.iter().filter_map(|column| self.columns.get(&column.name).copied()).collect();
         let mut declared = HashMap::<_, _>::from_iter(declared.into_iter().map(|column| (column.name.clone(), column)));
-        let spellings = Arc::from_iter(self.table.columns.iter().map(|column| match declared.remove(&column.name) {
-            Some(it) if (it.ty, column.held_as) == (ColumnType::Real, ColumnType::Double) => SentSpelling::WidenedReal,
-            Some(it) => it.spelling,
-            None => SentSpelling::assumed(column, self.options.has_binary_decimals),
-        }));
+        let follows_type = |at: usize| self.table.topic.columns.get(at).is_some_and(|it| it.follows_type);
+        let spellings =
+            Arc::from_iter(self.table.columns.iter().enumerate().map(
+                |(at, column)| match declared.remove(&column.name) {
+                    Some(it) if follows_type(at) && is_respelled(it.ty, column.held_as) => {
+                        SentSpelling::Cast { sent: it.spelling.into(), from: it.ty, to: column.held_as }
+                    }
+                    Some(it) if (it.ty, column.held_as) == (ColumnType::Real, ColumnType::Double) => {
+                        SentSpelling::WidenedReal
+                    }
+                    Some(it) => it.spelling,
+                    None => SentSpelling::assumed(column, self.options.has_binary_decimals),
+                },
+            ));
         self.schemas.truncate(MAX_KNOWN_SCHEMAS - 1);
         self.schemas.insert(0, KnownSchema { json: schema.into(), spellings, columns });
         &self.schemas[0]

@@ -33,6 +33,7 @@ struct BackwardReading<'a> {
     has_met_mark: bool,
     /// The first record of the last step.
     first: Option<ChangeVersion>,
+    records: i64,
 }
 
 fn is_change_in(log: u32, stamp: &RecordStamp) -> bool {
@@ -77,10 +78,17 @@ pub(super) async fn find_keys(
         outcome => outcome?,
     }
 
-    let mut is_whole = readers.iter().all(|reader| !reader.may_lack_records);
+    let mut is_whole = true;
     let mut readings = Vec::from_iter(readers.iter().filter_map(|reader| {
         let mark = *taken.mark(reader.number, log).filter(|mark| !precedes(mark, &since))?;
-        Some(BackwardReading { reader, mark, offset: reader.taken.next_offset, has_met_mark: false, first: None })
+        Some(BackwardReading {
+            reader,
+            mark,
+            offset: reader.taken.next_offset,
+            has_met_mark: false,
+            first: None,
+            records: 0,
+        })
     }));
     let mut step = FIRST_STEP_OFFSETS;
     while !readings.is_empty() {
@@ -88,6 +96,7 @@ pub(super) async fn find_keys(
             readings.iter().map(|it| RecordRange::new(it.reader.number, it.offset - step..it.offset)).collect();
         let see = |at: usize, record: &KafkaRecord| {
             let (reading, stamp) = (&mut readings[at], records.stamp(record));
+            reading.records += 1;
             if stamp.version.log != 0 {
                 reading.first.get_or_insert(stamp.version);
             }
@@ -112,6 +121,9 @@ pub(super) async fn find_keys(
             compare_at_best(&first, &since) == Ordering::Less && first.sent_at_micros < since.changed_at_micros
         };
         readings.retain_mut(|reading| {
+            // Compaction has removed none of them if every offset has a record.
+            let offsets = step.min(reading.offset - earliest[&reading.reader.number]);
+            is_whole &= std::mem::take(&mut reading.records) == offsets || !reading.reader.may_lack_records;
             reading.offset -= step;
             !(reading.first.take().is_some_and(is_too_early) && reading.has_met_mark)
         });

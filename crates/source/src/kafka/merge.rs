@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::batches::KafkaRecord;
 use super::partition::PartitionReader;
-use super::stamp::{RecordKind, RecordStamp, is_postgres, sort_key};
+use super::stamp::{RecordKind, RecordStamp, is_postgres, precedes, sort_key};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct FirstRecord {
@@ -76,11 +76,27 @@ impl TopicMerge {
         self.horizon.is_some_and(|horizon| horizon < Some(record.arrival.at))
     }
 
+    /// A half may wait for one that lies behind a snapshot's rows, so those must get past the change that is held up meanwhile. That
+    /// happens if the snapshot came in the middle of a transaction, whose rest still sorts before it, or just before a rewind.
+    fn snapshot_before(&self, held: &FirstRecord, readers: &[PartitionReader]) -> Option<&FirstRecord> {
+        let change = readers[held.reader].stamp?.version;
+        self.firsts.range(held..).take_while(|it| it.group == held.group).find(|it| {
+            let reader = &readers[it.reader];
+            reader.first().is_some_and(|(record, RecordStamp { version: row, .. })| {
+                let is_before_rewind = record.offset < reader.taken.put_off.until;
+                row.is_snapshot
+                    && (is_before_rewind || precedes(row, &change) || row.sent_at_micros < change.sent_at_micros)
+            })
+        })
+    }
+
     /// Takes out the reader whose turn it is. Between records that have no common order, Kafka's times decide.
     pub fn pop(&mut self, readers: &[PartitionReader], is_held_up: impl Fn(usize) -> bool) -> Option<usize> {
         let first_from = |group| self.firsts.range(FirstRecord { group, ..FirstRecord::default() }..).next();
         let earliest = std::iter::successors(first_from(0), |last| first_from(last.group + 1));
-        let next = *earliest.filter(|it| !is_held_up(it.reader)).min_by_key(|it| (it.unix_millis, it.group == 0))?;
+        let unheld =
+            earliest.filter_map(|it| if is_held_up(it.reader) { self.snapshot_before(it, readers) } else { Some(it) });
+        let next = *unheld.min_by_key(|it| (it.unix_millis, it.group == 0))?;
         let (record, RecordStamp { version, .. }) = readers[next.reader].first()?;
         if self.is_past_horizon(record) {
             return None;

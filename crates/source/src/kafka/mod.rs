@@ -15,6 +15,7 @@ mod fetches;
 mod follow;
 mod json;
 mod key_changes;
+mod log_ends;
 mod lookups;
 mod merge;
 mod older_rows;

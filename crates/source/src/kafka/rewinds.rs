@@ -119,9 +119,13 @@ impl TopicRewinds {
         let mut put_off = |at: usize| {
             let (first, stamp) =
                 readers[at].first().filter(|(_, stamp)| stamp.version.sent_at_micros < sent_before_micros)?;
-            compare(&stamp.version, &wanted).filter(|order| order.is_ge() && !stamp.version.is_snapshot)?;
+            compare(&stamp.version, &wanted).filter(|order| order.is_ge())?;
             let mut ahead = self.partitions[at].rewinds.range(first.offset + 1..);
             let (&end, _) = ahead.find(|(_, version)| compare(version, &wanted).is_some_and(Ordering::is_le))?;
+            // A snapshot's row may not come again, so it stays first until it is taken.
+            if stamp.version.is_snapshot && end <= readers[at].taken.put_off.until {
+                return None;
+            }
             let offsets = first.offset..end;
             readers[at].put_off(wanted.log, offsets);
             Some(())

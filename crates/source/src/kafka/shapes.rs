@@ -14,7 +14,7 @@ use silt_log::ddl::SourceEvent;
 use super::batches::KafkaRecord;
 use super::json::{ConnectSchema, unwrapped};
 use super::stamp::{compare_at_best, is_postgres};
-use super::values::SentSpelling;
+use super::values::{SentSpelling, cast_text, is_respelled};
 use crate::postgres::describe::{FoundTable, in_key};
 use crate::run::{SourceRun, cannot_follow};
 
@@ -319,8 +319,11 @@ pub(super) fn grown(
         }
         let Some(&DeclaredColumn { ty, .. }) = sent else { continue };
         if history.follows_type || !converts(ty, column.held_as) {
-            column.held_as =
-                holder(column.held_as, ty).ok_or_else(|| misfit(known, &column.name, column.held_as, ty))?;
+            let held = column.held_as;
+            column.held_as = holder(held, ty).ok_or_else(|| misfit(known, &column.name, held, ty))?;
+            if let Some(backfill) = history.backfill.as_mut().filter(|_| is_respelled(held, column.held_as)) {
+                *backfill = cast_text(backfill, held, column.held_as)?;
+            }
         }
     }
     Ok((table != *known).then(|| FoundTable { table, backfills, ..FoundTable::default() }))

@@ -24,6 +24,8 @@ const MYSQL: u32 = 2;
 const GTID_NUMBER_BITS: u32 = 48;
 /// A snapshot may see the commits of so long after its own time. MySQL's times are whole seconds.
 pub(super) const READING_MICROS: u64 = 1_000_000;
+/// The same for a reading that is held up.
+pub(super) const SLOW_READING_MICROS: u64 = 600_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) enum RecordKind {

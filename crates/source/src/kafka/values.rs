@@ -5,16 +5,19 @@
 
 use std::borrow::Cow;
 use std::io::Write;
+use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use dashu_int::IBig;
+use datafusion::arrow::array::{ArrayRef, StringViewArray};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use silt_core::catalog::OriginColumn;
 use silt_core::{ColumnType, Result};
-use silt_sql::types::output;
+use silt_sql::types::convert::convert;
+use silt_sql::types::{TimeZone, output};
 
-use super::json::{ConnectSchema, JsonText, parse};
+use super::json::{ConnectSchema, JsonText, parse, text_of};
 use crate::run::cannot_follow;
 
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
@@ -34,6 +37,8 @@ const MAX_ARRAY_BYTES: usize = 16 << 20;
 pub(super) enum SentSpelling {
     /// A string's own text, or else the JSON as it is.
     Plain,
+    /// The same, of an enum.
+    Label,
     /// A `REAL` in a column that has become `DOUBLE PRECISION`, where it keeps its exact value.
     WidenedReal,
     Bytes,
@@ -64,6 +69,12 @@ pub(super) enum SentSpelling {
     ZonedTimestamp,
     Duration,
     Array(Box<Self>),
+    /// A value of another type in a column that has become text, where it is spelled as the database's cast has it.
+    Cast {
+        sent: Box<Self>,
+        from: ColumnType,
+        to: ColumnType,
+    },
 }
 
 impl SentSpelling {
@@ -91,6 +102,7 @@ impl SentSpelling {
             ("ZonedTimestamp", _) => (Self::ZonedTimestamp, TimestampTz),
             ("MicroDuration", _) => (Self::Duration, Interval),
             ("Interval", _) => (Self::Plain, Interval),
+            ("Enum", "string") => (Self::Label, Text),
             ("Uuid", _) => (Self::Plain, Uuid),
             ("Json", _) => (Self::Plain, Json),
             ("Bits", _) if let Some(length @ 0..=4096) = parameter("length") => {
@@ -136,6 +148,11 @@ impl SentSpelling {
     /// Appends the text of a value that is not null.
     pub fn write(&self, json: &str, out: &mut Vec<u8>) -> Result<()> {
         match (self, json.as_bytes()[0]) {
+            (Self::Cast { sent, from, to }, _) => {
+                let mut text = Vec::new();
+                sent.write(json, &mut text)?;
+                out.extend(cast_text(text_of(&text)?, *from, *to)?.bytes());
+            }
             (_, b'"') if !json.contains('\\') => self.write_string(&json[1..json.len() - 1], out)?,
             (_, b'"') => self.write_string(&parse::<JsonText>(json)?.0, out)?,
             (Self::WidenedReal, _) => {
@@ -152,9 +169,10 @@ impl SentSpelling {
                 let ScaledDecimal { scale, value } = parse(json)?;
                 Self::Decimal { scale }.write_string(&value, out)?;
             }
-            (Self::Plain | Self::ScaledDecimal | Self::Decimal { .. } | Self::EitherDecimal { .. }, _) => {
-                out.extend(json.as_bytes())
-            }
+            (
+                Self::Plain | Self::Label | Self::ScaledDecimal | Self::Decimal { .. } | Self::EitherDecimal { .. },
+                _,
+            ) => out.extend(json.as_bytes()),
             _ => self.write_number(parse(json)?, out)?,
         }
         Ok(())
@@ -268,6 +286,20 @@ impl SentSpelling {
     }
 }
 
+/// Whether Debezium spells a value of the first type otherwise than its cast to the second, a text or an array of them.
+pub(super) fn is_respelled(from: ColumnType, to: ColumnType) -> bool {
+    use ColumnType::*;
+    to.item() == Text && from != to && matches!(from, Real | Double | AnyNumeric | TimestampTz | Interval | Array(_))
+}
+
+pub(super) fn cast_text(text: &str, from: ColumnType, to: ColumnType) -> Result<String> {
+    let zone = TimeZone::utc();
+    let value = convert(&(Arc::new(StringViewArray::from_iter_values([text])) as ArrayRef), from.into(), &zone)?;
+    let mut text = Vec::new();
+    output::Printer::new(to.into(), &convert(&value, to.into(), &zone)?, &zone)?.text(0, &mut text);
+    String::from_utf8(text).map_err(cannot_follow)
+}
+
 fn put(out: &mut Vec<u8>, text: std::fmt::Arguments<'_>) {
     out.write_fmt(text).expect("a vector grows");
 }
@@ -318,6 +350,11 @@ pub(super) fn is_unavailable(json: &str) -> bool {
 pub(super) fn may_lack_stand_in(ty: ColumnType, spelling: &SentSpelling) -> bool {
     matches!(ty, ColumnType::Array(_) | ColumnType::AnyNumeric)
         || matches!(spelling, SentSpelling::PackedBits | SentSpelling::Bits { .. })
+}
+
+/// An array of enums is held as one of texts, which has a stand-in. Only its schema tells that it has none.
+pub(super) fn is_array_of_enums(spelling: &SentSpelling) -> bool {
+    matches!(spelling, SentSpelling::Array(item) if **item == SentSpelling::Label)
 }
 
 /// Whether Debezium may have made this value up, for a column of an old row that PostgreSQL did not send.

@@ -14,7 +14,9 @@ pub(crate) enum SentValue {
     /// A large value that an update has left as it was.
     Unchanged,
     /// Debezium writes a null for an unchanged array of some types. Only a stored value that is large leaves any doubt.
-    NullOrUnchanged,
+    NullOrUnchanged {
+        is_of_enums: bool,
+    },
     Text(Bytes),
 }
 
@@ -24,7 +26,7 @@ impl SentValue {
     }
 
     pub fn needs_old_row(&self) -> bool {
-        matches!(self, Self::Unchanged | Self::NullOrUnchanged)
+        matches!(self, Self::Unchanged | Self::NullOrUnchanged { .. })
     }
 }
 

@@ -34,9 +34,9 @@ impl TopicFollower<'_> {
             {
                 since_restart.begin(readers);
             }
-            if !since_doubt.is_small() && !since_doubt.has(stamp) {
-                since_doubt.begin(readers);
-            }
+        }
+        if version.is_snapshot && !since_doubt.is_small() && since_doubt.is_of_another_snapshot(stamp) {
+            since_doubt.begin(readers);
         }
         if std::mem::take(&mut columns.has_new_doubt) {
             since_doubt.end();
@@ -71,7 +71,7 @@ impl TopicFollower<'_> {
         if since_doubt.is_ready() {
             // A doubt must end with its snapshot, so where keys cannot be told apart, each record counts as a row.
             let mut sent_rows = None;
-            if since_doubt.is_small() && since_doubt.records() >= table_rows {
+            if since_doubt.can_be_read_back() && since_doubt.records() >= table_rows {
                 let doubted =
                     Vec::from_iter((0..table.origin.columns.len()).filter(|&it| columns.doubts_older_rows(it)));
                 sent_rows = since_doubt.sent_rows(&mut self.cluster, &table.origin, records, readers, &doubted).await?;

@@ -24,6 +24,7 @@ use super::cluster::KafkaCluster;
 use super::envelope::{TopicChange, TopicReader};
 use super::fetches::{BrokerFetches, FetchTerms, SHORT_WAIT_MS};
 use super::key_changes::WaitingHalves;
+use super::log_ends::LogEnds;
 use super::partition::PartitionReader;
 use super::position::PartitionPosition;
 use super::prepare::TopicMemory;
@@ -96,6 +97,7 @@ pub(super) struct TopicFollower<'a> {
     /// By the places of their tables.
     topics: Vec<FollowedTopic>,
     waiting: WaitingHalves,
+    log_ends: LogEnds,
     /// That of the last commit that was begun. It grows by one for each offset that is passed.
     position: u64,
     changes_per_commit: Option<usize>,
@@ -119,6 +121,9 @@ impl<'a> TopicFollower<'a> {
         memories: Vec<TopicMemory>,
         changes_per_commit: Option<usize>,
     ) -> Self {
+        let resets = run.source.tables.iter().flat_map(|table| &table.origin.topic.resets_at_micros);
+        let mut log_ends = LogEnds::new(resets.copied().max().unwrap_or(0));
+        memories.iter().flat_map(|memory| memory.taken.latest_changes()).for_each(|change| log_ends.note(change));
         let first_reader = |place| readers.partition_point(|reader| reader.place < place);
         let topics = memories.into_iter().enumerate().map(|(place, memory)| FollowedTopic {
             records: TopicReader::new(&run.source.tables[place].origin, &run.source.options),
@@ -141,6 +146,7 @@ impl<'a> TopicFollower<'a> {
             readers,
             fetches: BrokerFetches::default(),
             waiting: WaitingHalves::default(),
+            log_ends,
             changes_per_commit,
             open_changes: 0,
             open_bytes: 0,
@@ -305,7 +311,12 @@ impl<'a> TopicFollower<'a> {
     async fn take_turn(&mut self, index: usize, reason: TurnReason) -> Result<Turn> {
         let PartitionReader { place, tried, .. } = self.readers[index];
         let stamp = self.suspect_first(index);
-        let verdict = self.topics[place].taken.judge(&self.readers[index], &stamp)?;
+        let verdict = match self.topics[place].taken.judge(&self.readers[index], &stamp)? {
+            RecordVerdict::New if self.log_ends.has_gone_back(&stamp) => {
+                RecordVerdict::Reset { has_lost_nothing: false }
+            }
+            verdict => verdict,
+        };
         if verdict == RecordVerdict::New && reason == TurnReason::SentLate {
             let arrived_at = self.readers[index].first().map(|(record, _)| record.arrival.at);
             if self.uncover(index, stamp.version.sent_at_micros, |at| Some(at.instant) > arrived_at).boxed().await? {
@@ -369,7 +380,8 @@ impl<'a> TopicFollower<'a> {
                 let doubt = (!has_lost_nothing).then(|| {
                     format!(
                         "{}, offset {}: the database's log has gone back, as after a restore or a move to another server. If that \
-                         has lost no change, run ALTER SOURCE with RESUME. Otherwise {}",
+                         has lost no change, run ALTER SOURCE with RESUME. Otherwise {}, and do so for every table of that \
+                         database",
                         reader.place_text(),
                         reader.tried - 1,
                         reader.remedy()
@@ -454,6 +466,7 @@ impl<'a> TopicFollower<'a> {
         let stamp = stamp.expect("it has been read");
         self.note_signs(index, &stamp);
         self.topics[place].taken.note(number, &stamp);
+        self.log_ends.note(&stamp.version);
         self.readers[index].advance();
     }
 

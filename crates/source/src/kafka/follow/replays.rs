@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::TopicFollower;
-use crate::kafka::stamp::RecordStamp;
+use crate::kafka::stamp::{RecordStamp, sort_key};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::shards;
 
@@ -24,9 +24,18 @@ impl TopicFollower<'_> {
     /// The reader's next record, a row or a delete, has been written.
     pub(super) fn note_replay(&mut self, index: usize, stamp: &RecordStamp) {
         let reader = &self.readers[index];
-        let topic = &mut self.topics[reader.place];
-        let is_replayed = !reader.is_copying && topic.taken.is_replayed(&stamp.version);
-        topic.replay_deadline = is_replayed.then(|| Instant::now() + PATIENCE);
+        let is_replayed = !reader.is_copying
+            && (self.topics[reader.place].taken.is_replayed(&stamp.version) || self.returns_late(reader.place, stamp));
+        self.topics[reader.place].replay_deadline = is_replayed.then(|| Instant::now() + PATIENCE);
+    }
+
+    /// Whether this change may have been [put off](crate::kafka::rewinds) while a later snapshot's rows were taken.
+    fn returns_late(&self, place: usize, RecordStamp { version, .. }: &RecordStamp) -> bool {
+        let topic = &self.topics[place];
+        let mut put_off = self.readers[topic.readers.clone()].iter().map(|reader| reader.taken.put_off);
+        !version.is_snapshot
+            && topic.taken.has_snapshot_after(version)
+            && put_off.any(|it| it.log == version.log && sort_key(version) <= it.latest)
     }
 
     /// Until when the open transaction waits for the rest of a replay, if it does.
@@ -37,8 +46,8 @@ impl TopicFollower<'_> {
 
     /// A replayed change of key takes its large values from the old key, which the snapshot may have given to another row.
     pub(super) fn doubt_moved_values(&mut self, place: usize, stamp: &RecordStamp, new: &SentRow) {
-        let topic = &mut self.topics[place];
-        if topic.taken.is_replayed(&stamp.version) {
+        if self.topics[place].taken.may_be_replayed(&stamp.version) || self.returns_late(place, stamp) {
+            let topic = &mut self.topics[place];
             for (column, _) in new.iter().enumerate().filter(|(_, value)| **value == SentValue::Unchanged) {
                 topic.columns.suspect_older_rows(stamp, column);
                 // This very row is in doubt, so its record must not count.

@@ -10,7 +10,8 @@
 //!
 //! But a key moves to another partition when partitions are added, or its type changes. So the latest changes of recent keys are kept
 //! too, and decide wherever they reach. Marks are committed with the offsets. Recent keys are read back from the topic when needed.
-//! Beyond their reach, marks decide only if they all agree. Otherwise the key is [looked up](super::lookups) in the topic.
+//! Beyond their reach, marks decide only if they all agree, and are of one run of Connect. Otherwise the key is
+//! [looked up](super::lookups) in the topic.
 //!
 //! Nothing is dropped unless its time agrees. An early position with a new time is from a database that has gone back.
 
@@ -44,9 +45,9 @@ const PARTIAL_TRUNCATES: i32 = -4;
 const SNAPSHOT_ENDS: i32 = -5;
 /// These have the last snapshot of one reading, unless that was the first thing in its log.
 const LATER_SNAPSHOTS: i32 = -6;
+/// Connect takes longer than this to start again after it has lost records.
+const RESTART_MICROS: u64 = 1_000_000;
 const MAX_MARKS: usize = 30_000;
-/// A partition that has got none of so many keys for each partition was not in use.
-const KEYS_FOR_EVERY_PARTITION: usize = 40;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum RecordVerdict {
@@ -193,9 +194,25 @@ impl TakenChanges {
         self.marks.get(&(partition, log)).map(|mark| &mark.version)
     }
 
+    /// The latest change of each partition.
+    pub fn latest_changes(&self) -> impl Iterator<Item = &ChangeVersion> {
+        self.marks.range((0, 0)..).map(|(_, mark)| &mark.version)
+    }
+
     /// Whether it was made after every change so far in its log.
     pub fn is_later_in_time(&self, version: &ChangeVersion) -> bool {
         self.latest_micros.get(&version.log).is_none_or(|&at| at < version.changed_at_micros)
+    }
+
+    /// Debezium's first transaction may lie behind earlier ones, and stops no source, as its position may only be understated. All its
+    /// changes have one time, so only the first is later than every other.
+    fn continues_first_transaction(&self, stamp: &RecordStamp) -> bool {
+        let version = &stamp.version;
+        let is_older = |other: &ChangeVersion| other.changed_at_micros < version.changed_at_micros;
+        stamp.is_understated
+            && self.latest_micros.get(&version.log) == Some(&version.changed_at_micros)
+            && self.latest_changes().any(|mark| is_older(mark) && precedes(version, mark))
+            && self.last_change_of(stamp).is_none_or(|last| is_older(&last))
     }
 
     /// `stamp` is that of the reader's next record.
@@ -216,7 +233,7 @@ impl TakenChanges {
             return Err(cannot_follow("too many connectors write to its topic: give each its own"));
         }
         let is_ordered = version.log != 0 && !version.is_snapshot;
-        let is_later_in_time = self.is_later_in_time(version);
+        let is_later_in_time = self.is_later_in_time(version) || self.continues_first_transaction(stamp);
         let own = self.mark(reader.number, version.log);
         for last in own.into_iter().chain(self.marks_of(TRUNCATES)).filter(|last| is_ordered && precedes(version, last))
         {
@@ -302,8 +319,7 @@ impl TakenChanges {
         // A repeat lets compaction remove the record that it repeats, which may not have been read by then.
         let may_be_all_that_is_left = reader.taken.next_offset < reader.taken.holes_until;
         let Some((last, is_whole)) = self.looked_up(key, version) else {
-            let later = self.marks_in(version.log).filter(|mark| is_outdated_by(version, mark)).count();
-            return if later == self.partitions && !may_be_all_that_is_left {
+            return if self.has_reached_its_partition(version) && !may_be_all_that_is_left {
                 RecordVerdict::Outdated
             } else if self.marks_in(version.log).any(|mark| precedes(version, mark)) {
                 RecordVerdict::NeedsLookup
@@ -311,10 +327,22 @@ impl TakenChanges {
                 RecordVerdict::New
             };
         };
-        if !is_whole && !may_be_all_that_is_left && self.is_likely_repeat(version, reader.number) {
+        // Where Kafka no longer has the records that would tell, the key is taken to have stayed in its partition.
+        let is_likely_repeat = self.mark(reader.number, version.log).is_some_and(|own| is_outdated_by(version, own));
+        if !is_whole && !may_be_all_that_is_left && is_likely_repeat {
             return RecordVerdict::Outdated;
         }
         last.map_or(RecordVerdict::New, |last| self.judge_after(&last, stamp))
+    }
+
+    /// Whether one earlier run of Connect has got past this change in every partition, and so in the one that its key had then.
+    /// The marks of several runs prove nothing: one may have lost it here, and the next have got past it only elsewhere.
+    fn has_reached_its_partition(&self, version: &ChangeVersion) -> bool {
+        let later = self.marks_in(version.log).filter(|mark| is_outdated_by(version, mark));
+        let (count, first, last) = later.fold((0, u64::MAX, 0), |(count, first, last), mark| {
+            (count + 1, mark.sent_at_micros.min(first), mark.sent_at_micros.max(last))
+        });
+        count == self.partitions && (count == 1 || (last < version.sent_at_micros && last - first <= RESTART_MICROS))
     }
 
     /// `last` is the latest change of the record's key.
@@ -339,19 +367,7 @@ impl TakenChanges {
 
     /// Those of the partitions.
     fn marks_in(&self, log: u32) -> impl Iterator<Item = &ChangeVersion> {
-        self.marks.range((0, 0)..).map(|(_, mark)| &mark.version).filter(move |version| version.log == log)
-    }
-
-    /// What the marks suggest, where Kafka no longer has the records that would tell.
-    fn is_likely_repeat(&self, version: &ChangeVersion, partition: i32) -> bool {
-        match self.mark(partition, version.log) {
-            Some(own) => is_outdated_by(version, own),
-            // The partition is new, so the change first went to one of the others.
-            None => {
-                self.recent.newer.len().max(self.recent.older.len()) >= KEYS_FOR_EVERY_PARTITION * self.partitions
-                    && self.marks_in(version.log).all(|mark| is_outdated_by(version, mark))
-            }
-        }
+        self.latest_changes().filter(move |version| version.log == log)
     }
 
     pub fn learn(&mut self, found: LookedUpKeys) {
@@ -368,7 +384,7 @@ impl TakenChanges {
             self.set_flag(SNAPSHOT_ENDS);
         }
         if version.is_snapshot && stamp.is_of_one_read {
-            self.note_reading(version);
+            self.note_reading(stamp);
         }
         match stamp.kind {
             RecordKind::Truncate => {

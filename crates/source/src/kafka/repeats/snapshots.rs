@@ -2,8 +2,8 @@
 
 use silt_core::catalog::ChangeVersion;
 
-use super::{LATER_SNAPSHOTS, RecordVerdict, SNAPSHOT_ENDS, SNAPSHOTS, TRUNCATES, TakenChanges};
-use crate::kafka::stamp::{READING_MICROS, RecordStamp, is_postgres, precedes, read_at_micros};
+use super::{LATER_SNAPSHOTS, Mark, RecordVerdict, SNAPSHOT_ENDS, SNAPSHOTS, TRUNCATES, TakenChanges};
+use crate::kafka::stamp::{READING_MICROS, RecordStamp, SLOW_READING_MICROS, is_postgres, precedes, read_at_micros};
 
 impl TakenChanges {
     /// A snapshot that a signal asks for looks the same, and may have only some of the rows. So the earlier one must be unfinished.
@@ -42,25 +42,45 @@ impl TakenChanges {
         }
     }
 
-    pub(super) fn note_reading(&mut self, row: &ChangeVersion) {
+    pub(super) fn note_reading(&mut self, stamp: &RecordStamp) {
+        let row = &stamp.version;
         let of = (LATER_SNAPSHOTS, row.log);
+        // The first transaction after a first snapshot may have a lower position, and so be taken before some of its rows.
+        let is_overtaken =
+            || stamp.is_understated && self.marks_in(row.log).all(|mark| mark.sent_at_micros > row.sent_at_micros);
         let is_later = self.marks.contains_key(&of)
-            || self.latest_micros.contains_key(&row.log)
+            || (self.latest_micros.contains_key(&row.log) && !is_overtaken())
             || self.mark(SNAPSHOTS, row.log).is_some_and(|earlier| earlier.position != row.position);
         if is_later && row.log != 0 && read_at_micros(row) > 0 {
-            self.marks.entry(of).or_default().latest_micros = read_at_micros(row);
+            let reading = self.marks.entry(of).or_default();
+            if reading.latest_micros != read_at_micros(row) {
+                reading.version.sent_at_micros = row.sent_at_micros;
+            }
+            reading.latest_micros = read_at_micros(row);
             self.uncommitted.insert(of);
         }
     }
 
-    /// Whether this is a change that an earlier snapshot may have had already.
+    fn reading_before(&self, change: &ChangeVersion) -> Option<&Mark> {
+        self.marks.get(&(LATER_SNAPSHOTS, change.log)).filter(|_| !change.is_snapshot)
+    }
+
+    /// Whether this is a change that an earlier snapshot is likely to have had already.
     pub fn is_replayed(&self, version: &ChangeVersion) -> bool {
-        let reading = self.marks.get(&(LATER_SNAPSHOTS, version.log)).filter(|_| !version.is_snapshot);
+        let reading = self.reading_before(version);
         reading.is_some_and(|it| version.changed_at_micros <= it.latest_micros.saturating_add(READING_MICROS))
+    }
+
+    /// A snapshot has the time at which its transaction began. If Debezium stalled then, only its first row shows that it had read.
+    pub fn may_be_replayed(&self, version: &ChangeVersion) -> bool {
+        let first_row_micros =
+            |it: &Mark| it.version.sent_at_micros.min(it.latest_micros.saturating_add(SLOW_READING_MICROS));
+        self.is_replayed(version)
+            || self.reading_before(version).is_some_and(|it| version.changed_at_micros <= first_row_micros(it))
     }
 
     /// If so, the table may already have what this change does.
     pub fn has_snapshot_after(&self, version: &ChangeVersion) -> bool {
-        self.marks_of(SNAPSHOTS).any(|snapshot| precedes(version, snapshot))
+        self.may_be_replayed(version) || self.marks_of(SNAPSHOTS).any(|snapshot| precedes(version, snapshot))
     }
 }

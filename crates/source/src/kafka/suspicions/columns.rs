@@ -208,6 +208,13 @@ impl SendingTable {
             let is_renamed = || table.topic.columns.iter().any(|it| it.renamed_from == Some(column));
             *signs = match (place > 0, version.is_snapshot) {
                 (false, _) if *signs == 0 => 0,
+                // The snapshot may be of only some rows, and the others keep their values.
+                (false, true)
+                    if *signs & sign::GONE == 0
+                        || *signs & (sign::DROPPED | sign::ONLY_IN_SNAPSHOTS) == sign::DROPPED =>
+                {
+                    sign::SEEN | sign::GONE | sign::DROPPED
+                }
                 (false, true) => sign::SEEN | sign::GONE,
                 (false, false) if *signs & sign::GONE != 0 => *signs,
                 (false, false) if *signs == sign::SEEN && is_postgres(version) && !is_renamed() => {

@@ -17,13 +17,15 @@ use crate::kafka::cluster::{EARLIEST, KafkaCluster};
 use crate::kafka::envelope::{TopicChange, TopicReader};
 use crate::kafka::partition::PartitionReader;
 use crate::kafka::samples::{self, RecordRange};
-use crate::kafka::stamp::{READING_MICROS, RecordKind, RecordStamp, compare_at_best, read_at_micros};
+use crate::kafka::stamp::{
+    READING_MICROS, RecordKind, RecordStamp, SLOW_READING_MICROS, compare_at_best, read_at_micros,
+};
 use crate::postgres::pgoutput::SentValue;
 
 /// So many keys can be told apart.
 const MAX_KEYS: u64 = 100_000;
-/// A delete comes after a snapshot that lacks its row only if it was made before that was read. This allows for a slow reading.
-const SLOW_READING_MICROS: u64 = 600_000_000;
+/// Rows that are read further apart are of different incremental snapshots.
+const CHUNK_INTERVAL_MICROS: u64 = 60_000_000;
 
 #[derive(Default)]
 pub(in crate::kafka) struct RowCensus {
@@ -102,6 +104,14 @@ impl RowCensus {
         stamp.version.is_snapshot && stamp.is_of_one_read && self.rows > 0 && stamp.version.position == self.position
     }
 
+    /// Whether this row of a snapshot is not of the one that it had last.
+    pub fn is_of_another_snapshot(&self, stamp: &RecordStamp) -> bool {
+        match stamp.is_of_one_read {
+            true => !self.has(stamp),
+            false => read_at_micros(&stamp.version).abs_diff(self.reading_micros) > CHUNK_INTERVAL_MICROS,
+        }
+    }
+
     /// Whether all its keys can be told apart.
     pub fn is_small(&self) -> bool {
         self.records() <= MAX_KEYS
@@ -142,6 +152,7 @@ impl RowCensus {
         }
         self.has_ended |= stamp.ends_snapshot;
         self.is_due |= version.is_snapshot;
+        // A delete comes after a snapshot that lacks its row only if it was made before that was read.
         let micros_after_reading = version.changed_at_micros.saturating_sub(self.reading_micros);
         if stamp.kind == RecordKind::Delete && micros_after_reading <= SLOW_READING_MICROS && self.can_be_read_back() {
             self.is_due = true;

@@ -1,0 +1,75 @@
+"""A database whose log has gone back is noticed wherever any of a source's records show that (Y-54), and no new change is dropped."""
+
+import json
+
+from harness import Cluster, case, happens, outcome, until
+from kafka import Broker
+from source_kafka import expect_failure
+from source_kafka_order import TOPIC, Followed, sent
+from sources import state
+from topic_snapshots import streamed
+
+
+def change(at, partition, made_at, sent_at=None):
+    """Its times are in seconds."""
+    record = sent(at, partition, at, time=made_at * 10**6)
+    return record | {"value": json.dumps(json.loads(record["value"]) | {"ts_us": (sent_at or made_at) * 10**6})}
+
+
+def with_another_topic(broker, cluster):
+    it = Followed(broker, cluster)
+    broker.create("u")
+    it.client.execute("CREATE TABLE u (id int PRIMARY KEY)")
+    it.alter("ADD TOPIC 'u'")
+    it.take(change(1, 0, 1))
+    broker.send("u", change(5, 0, 5))
+    until(lambda: outcome(it.client, "TABLE u") == [(5,)])
+    return it
+
+
+@case
+def a_restore_that_only_another_partition_shows_stops_the_source_once():
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        it.take(change(1, 0, 1), change(5, 1, 5))
+        it.alter("RESUME")
+        broker.send(TOPIC, change(3, 0, 60), change(7, 1, 70))
+        expect_failure(it.client, "gone back", "RESUME")
+        it.alter("RESUME")
+        it.expect_of_a_copy_too(*((id, None) for id in (1, 3, 5, 7)))
+
+
+@case
+def a_restore_that_only_another_topic_shows_stops_the_source_once():
+    with Broker() as broker, Cluster() as cluster:
+        it = with_another_topic(broker, cluster)
+        broker.send(TOPIC, change(3, 0, 60))
+        expect_failure(it.client, "gone back", "every table")
+        it.alter("RESUME")
+        it.expect_of_a_copy_too((1, None), (3, None))
+
+
+@case
+def a_restore_that_only_another_topic_shows_stops_the_source_once_control():
+    """One change is read late, though the clock has been set back since. A crash has lost the other, and it is sent later."""
+    with Broker() as broker, Cluster() as cluster:
+        it = with_another_topic(broker, cluster)
+        it.take(change(2, 1, 30, sent_at=2), change(3, 0, 5, sent_at=60))
+        assert not happens(lambda: state(it.client)[1], 2), state(it.client)
+
+
+@case
+def the_first_transaction_on_a_server_with_lower_positions_is_taken_whole():
+    """Y-68"""
+
+    def first(lsn, id, note):
+        return streamed(sent(1, id % 2, id, time=50, note=note), None, lsn, 60)
+
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        it.take(sent(5, 1, 1, note="old"), sent(6, 0, 2, note="old"))
+        it.take(first(110, 1, "new"), first(120, 2, "brief"), first(130, 2, "new"))
+        broker.send(TOPIC, sent(2, 1, 3, time=70))
+        expect_failure(it.client, "gone back")
+        it.alter("RESUME")
+        it.expect((1, "new"), (2, "new"), (3, None))
