@@ -33,6 +33,9 @@ arrived. A producer can still deliver an earlier change later than that. If its 
 54 steps and about seven minutes each, before the fixes of A-600 to A-604. It has too few keys to need a look-up.
 
 It has since got restores, renames, and incremental and blocking snapshots. Those found [Y-67](bugs/y-67-a-change-of-key-before-a-snapshot.md), with both of the seeds 8101 and 8102, and the false alarm of [Y-64](bugs/y-64-a-snapshot-amid-a-transaction.md).
+After those fixes, and that of [Y-68](bugs/y-68-the-first-transaction-after-a-restore.md), it held for 8101 and for the new seed 8103: 56 steps and 16 minutes each, at a load of up to 500.
+Together they wrote 62,000 versions of rows, through 8 restores, 16 renames, 8 incremental snapshots and 8 blocking ones. Ten of those steps left an `error`, which a snapshot ended.
+
 During a blocking snapshot and a restore, it requires of reads only that each key and `n` have once been together. It makes no `TRUNCATE` during an incremental snapshot, and no fault during any of those steps.
 
 ## Leads
