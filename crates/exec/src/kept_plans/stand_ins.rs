@@ -11,10 +11,12 @@ use silt_core::TableId;
 use silt_scan::leaf::{Parallelism, SiltTable};
 use std::sync::Arc;
 
+type PhysicalPlanRef = Arc<dyn ExecutionPlan>;
+
 /// A generic plan's physical plans, oldest first. An entry has no plan if its operators could not be copied, so that
 /// this is not tried again.
 #[derive(Default)]
-pub struct Layouts(pub Mutex<Vec<(Sizes, Option<Arc<dyn ExecutionPlan>>)>>);
+pub struct Layouts(pub Mutex<Vec<(Sizes, Option<PhysicalPlanRef>)>>);
 
 /// Everything that the choice of physical operators depends on, besides the logical plan.
 #[derive(PartialEq)]
@@ -30,7 +32,7 @@ pub struct StandIn {
     pub table: TableId,
     pub schema: SchemaRef,
     /// A real scan of the table, which is present only while physical operators are being chosen.
-    pub scan: Option<Arc<dyn ExecutionPlan>>,
+    pub scan: Option<PhysicalPlanRef>,
 }
 
 impl StandIn {
@@ -46,7 +48,7 @@ impl StandIn {
         _: Option<&'a Vec<usize>>,
         _: &'a [Expr],
         _: Option<usize>,
-    ) -> BoxFuture<'a, Result<Arc<dyn ExecutionPlan>>> {
+    ) -> BoxFuture<'a, Result<PhysicalPlanRef>> {
         Box::pin(async move {
             self.scan.clone().ok_or_else(|| internal_datafusion_err!("a generic plan was given no table"))
         })
