@@ -48,8 +48,9 @@ class History:
         until(lambda: len(records(self.broker, self.topic)) == count, 120, f"{count} records")
 
     def run(self, script, sent):
+        """Without the spacer, a first change has the position of the last commit only if the server has logged nothing of its own since."""
         with self.origin.connect() as owner:
-            owner.execute(script)
+            owner.execute(f"CREATE TEMP TABLE spacer (); DROP TABLE spacer; {script}")
         self.await_records(sent)
 
     @contextlib.contextmanager
