@@ -866,6 +866,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [R-3: A node deletes a file in a folder that is not its store](bugs/r-3-a-wrong-folder-is-swept.md)
 - [R-4: A new cluster is refused the ports of one that was just stopped](bugs/r-4-a-port-outlasts-its-node.md)
 - [R-5: A running cluster takes an old copy that has no marks](bugs/r-5-an-old-copy-with-no-marks.md)
+- [R-6: `rows_copied` counts a copy twice as it ends](bugs/r-6-a-copy-counted-twice.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)

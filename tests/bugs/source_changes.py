@@ -3,6 +3,7 @@
 import pathlib
 import re
 import threading
+import time
 import urllib.request
 
 from harness import Cluster, case, happens, outcome, until
@@ -224,3 +225,17 @@ def a_source_can_be_altered():
         expect_mirror(client, other.owner(), "t")
         client.execute("DROP SOURCE s")
         assert happens(lambda: leftovers(other) == [], 60), f"PostgreSQL still has {leftovers(other)}"
+
+
+@case
+def a_copy_that_has_just_ended_is_not_counted_twice():
+    """R-6. The node tells of its progress only now and then."""
+    with Origin() as origin, Cluster() as cluster:
+        owner, client = origin.owner(), cluster.connect()
+        owner.execute("CREATE TABLE t AS SELECT id, md5(id::text) FROM generate_series(1, 200000) id; ALTER TABLE t ADD PRIMARY KEY (id)")
+        client.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR TABLES (t)")
+        for copies in (1, 2, 3):
+            while (found := outcome(client, "SELECT state, rows_copied FROM silt.sources")[0])[0] == "copying":
+                time.sleep(0.005)
+            assert found == ("following", copies * 200_000), f"after {copies} copies of 200,000 rows, it is {found}"
+            client.execute("ALTER SOURCE s RECOPY TABLE t")

@@ -71,7 +71,7 @@ def follow(origin, client, statement):
 
 
 def published(origin):
-    """This changes with each copy, which publishes its tables anew. `rows_copied` can count the last one twice for a moment."""
+    """This changes with each copy, which publishes its tables anew."""
     return origin.ask("SELECT oid FROM pg_publication_rel ORDER BY oid")
 
 

@@ -99,7 +99,7 @@ def keep_reading(cluster, shards, reads, is_over):
 
 
 def settle(cluster, shards, story):
-    """Returns what the nodes have logged of new copies. `rows_copied` would not do, since it counts the last twice for a moment."""
+    """Returns what the nodes have logged of new copies."""
     for it in shards:
         it.run("UPDATE t SET n = {new} WHERE id = 0")
     with cluster.connect() as client:

@@ -266,6 +266,11 @@ impl DatabaseSource {
         }
     }
 
+    /// Its node has `reported` how many rows the present copy has. That report outlives the copy for a moment.
+    pub fn shown_rows_copied(&self, reported: u64) -> u64 {
+        self.rows_copied + if self.needs_copy() { reported } else { 0 }
+    }
+
     /// Its own, or else that of its first copy.
     pub fn slot_in_use(&self) -> Option<&SourceSlot> {
         self.slot.as_ref().or(self.partial_copy.as_ref().map(|copy| &copy.slot))

@@ -418,7 +418,7 @@ impl RowSource {
                 source.shown_state(),
                 source.error.as_deref(),
                 told.lag_seconds(now_micros),
-                source.rows_copied + told.rows_copied,
+                source.shown_rows_copied(told.rows_copied),
                 node.map(|node| node.as_str())
             ]
         });

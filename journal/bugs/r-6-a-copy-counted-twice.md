@@ -1,0 +1,13 @@
+# R-6: `rows_copied` counts a copy twice as it ends
+
+**How it showed.** Two cases failed once each, since they read `silt.sources` just after a copy. They were changed to wait. A model that looked for flaky tests found seven more that read it only once, or at every moment.
+
+**Cause.** The column added the node's last report to the catalog's count of the copies that have ended. That report still had the same rows until the next one came.
+
+**Fix.** A report counts only while the catalog says that a copy is due.
+
+**Test.** The case of R-6.
+
+**Cost.** None.
+
+**Not changed.** If another copy is due before the next report, the count is too high until then.
