@@ -94,3 +94,33 @@ def a_column_that_became_a_text_before_the_upgrade_is_not_taken_for_a_users_numb
         assert happens(lambda: outcome(db, query) or state(db)[0] == "failed", 90), f"it is {state(db)}"
         got = outcome(db, query), state(db)
         assert not got[0] and "code" in got[1][1] and "snapshot" in got[1][1], f"the text '007' led to {got}"
+
+
+def end_a_warning_by_one_row(is_copied_again):
+    def changed(id, lsn, op="u", has_code=True):
+        value = json.loads((sent := record(id, OLD_RECORDS + lsn, 7))["value"])
+        value["payload"]["op"] = op
+        if not has_code:
+            del value["payload"]["after"]["code"], value["schema"]["fields"][0]["fields"][1]
+        return sent | {"value": json.dumps(value)}
+
+    with before_the_upgrade() as (broker, cluster), cluster:
+        db = cluster.connect()
+        if is_copied_again:
+            until(lambda: outcome(db, "ALTER SOURCE s RECOPY TABLE t") == "ALTER SOURCE")
+        broker.send(TOPIC, changed(3, 1), changed(3, 2, has_code=False), changed(3, 3))
+        until(lambda: state(db)[0] == "following" and "t.code may be wrong" in (state(db)[1] or ""), 120, "the warning")
+        broker.send(TOPIC, changed(1, 4, "r"))
+        until(lambda: outcome(db, "SELECT code::text FROM t WHERE id = 1") == [("7",)], 120, "the snapshot")
+        assert not happens(lambda: not state(db)[1], 10), "the warning has gone, though row 2 has had no record"
+
+
+@case
+def a_snapshot_of_one_row_does_not_end_the_warning_of_an_upgraded_mirror():
+    """A-760"""
+    end_a_warning_by_one_row(False)
+
+
+@case
+def a_snapshot_of_one_row_does_not_end_the_warning_of_an_upgraded_mirror_control():
+    end_a_warning_by_one_row(True)
