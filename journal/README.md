@@ -627,6 +627,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Z-2: Cancel can end a query that was never shown](bugs/z-2-cancel-hits-a-later-query.md)
 - [Z-3: Dead nodes stay green](bugs/z-3-dead-nodes-stay-green.md)
 - [Z-4: The editor's chart prints other numbers than its grid](bugs/z-4-a-chart-with-other-numbers.md)
+- [A-761: While a node is silent, Cancel hits a later query, or calls a running one ended](bugs/a-761-cancel-while-a-node-is-silent.md)
+- [A-762: A picture that a selection holds looks current](bugs/a-762-a-held-picture-stays-green.md)
+- [A-763: The editor says "Rolled back" of what took effect](bugs/a-763-rolled-back-but-done.md)
+- [A-764: The history misses DDL that `EXECUTE` runs, and lists that of a skipped resend](bugs/a-764-ddl-by-execute-and-in-a-resend.md)
 - [Z-6: A reload can change the role](bugs/z-6-a-reload-changes-the-role.md)
 - [Y-3: A column that became a text or a float kept its old type](bugs/y-3-values-are-changed-to-fit.md)
 - [Y-4: Two MariaDBs with one id are mixed](bugs/y-4-two-mariadbs-with-one-id.md)

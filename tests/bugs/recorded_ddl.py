@@ -43,6 +43,42 @@ def each_ending_of_a_transaction_decides_what_its_ddl_is_recorded_as():
         assert recorded() == due, f"the history has {recorded()}"
 
 
+def changes_so_far(db):
+    db.execute("CREATE VIEW last AS SELECT 1")
+    changes = lambda: [text for (text,) in outcome(db, "SELECT trim(query) FROM silt.query_history WHERE reason = 'ddl'")]
+    until(lambda: "CREATE VIEW last AS SELECT 1" in changes(), what="the history")
+    return sorted(text for text in changes() if "VIEW last" not in text)
+
+
+@case
+def ddl_that_execute_runs_is_recorded():
+    """A-764."""
+    with Cluster("--set", "query_history.retention=7d,query_history.write_interval=200ms") as cluster:
+        db = cluster.connect()
+        db.execute("PREPARE made AS SELECT 1 AS k INTO t; PREPARE plain AS SELECT 1")
+        db.pgconn.prepare(b"dropped", b"DROP TABLE t")
+        for statement in "EXECUTE made", "EXECUTE plain", "BEGIN; EXECUTE dropped; ROLLBACK; BEGIN; SELECT 1; COMMIT", "EXECUTE dropped":
+            db.execute(statement)
+        assert outcome(db, "TABLE t") == "42P01"
+        changes = changes_so_far(db)
+        assert changes == ["EXECUTE dropped", "EXECUTE made"], f"the history has {changes}"
+
+
+@case
+def ddl_of_a_skipped_resend_is_not_recorded_as_a_change():
+    """A-764."""
+    with Cluster("--set", "query_history.retention=7d,query_history.write_interval=200ms") as cluster:
+        db, numbered = cluster.connect(), "SET LOCAL silt.source = 'f'; SET LOCAL silt.sequence = 1; {}".format
+        make = "CREATE TABLE t (k INT)"
+        db.execute(numbered(make))
+        for statements in "DROP TABLE t", "CREATE ROLE r", make, f"CREATE TABLE u (k INT); {make}":
+            db.execute(f"BEGIN; {numbered(statements)}; COMMIT")
+            db.execute(numbered(statements))
+        assert outcome(db, "TABLE t") == []
+        changes = changes_so_far(db)
+        assert changes == [make], f"the history has {changes}"
+
+
 @case
 def a_list_of_sessions_says_which_node_it_lacks():
     """C-13. The log is paused too, so that it cannot take the silent node for dead."""

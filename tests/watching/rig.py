@@ -16,8 +16,9 @@ sys.path.append(str(ROOT / "tests/bugs"))
 
 from harness import SILT, Cluster, happens, outcome, until
 from sources import Origin
+from storage import ALLOW, Bucket
 
-__all__ = ["ROOT", "SILT", "Browser", "Cluster", "Origin", "call", "free_port", "happens", "outcome", "running", "until"]
+__all__ = ["ALLOW", "ROOT", "SILT", "Browser", "Bucket", "Cluster", "Origin", "call", "free_port", "happens", "outcome", "running", "until"]
 PATIENCE_SECONDS = 120
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import os
 import pathlib
 import re
 import signal
@@ -11,8 +12,9 @@ import sys
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
-from rig import SILT, Browser, Cluster, free_port, outcome, running, until
+from rig import ALLOW, SILT, Browser, Bucket, Cluster, free_port, happens, outcome, running, until
 
 ENDLESS = "SELECT sum(n % 7) FROM generate_series(1, 1000000000000000) AS numbers (n)"
 MARKUP = "<b id=bold>x</b>"
@@ -103,6 +105,27 @@ class OpenCluster(unittest.TestCase):
                 self.browser.expect("[aria-label=Result]", words)
             self.assertEqual(outcome(self.admin, "SELECT count(*) FROM pets"), [(saved,)], sql)
 
+    def test_the_editor_says_that_a_script_may_have_gone_on_after_a_copy_to_stdout(self):
+        run(self.browser, "COPY (SELECT 1) TO STDOUT; CREATE TABLE after_copy (k INT)")
+        self.browser.expect("[aria-label=Editor] .error", "may have run, and been committed")
+
+    def test_a_list_says_that_it_is_cut(self):
+        script = "return import('./server.js').then(it => it.firstRows('VALUES (1), (2), (3)', arguments[0], words => told.push(words))).then(it => [it.rows.length, told])"
+        self.browser.expect("[aria-label=Nodes]", "leader")
+        said = [self.browser.script(f"const told = []; {script}", most) for most in (2, 3)]
+        self.assertEqual(said, [[2, ["Only the first 2 are shown."]], [3, []]])
+
+    def test_a_picture_that_a_selection_holds_is_marked_as_old(self):
+        self.admin.execute("CREATE TABLE selected (k INT)")
+        self.browser.click("//nav/a[.='Data']")
+        self.browser.expect("[aria-label=Tables]", "selected")
+        self.browser.script("getSelection().selectAllChildren(document.querySelector('[aria-label=Tables] tbody'))")
+        self.admin.execute("ALTER TABLE selected RENAME TO renamed")
+        self.browser.expect("[aria-label=Tables] .stale", "selected")
+        self.browser.expect("[aria-label=Tables]", "out of date")
+        self.browser.script("getSelection().removeAllRanges()")
+        self.browser.expect("[aria-label=Tables] > div:not(.stale)", "renamed")
+
     def test_a_chart_has_the_numbers_of_its_grid(self):
         run(self.browser, "VALUES ('a', 9007199254740993), ('b', -9007199254740993), ('c', 0.0004)")
         for words in "9007199254740993", "0.0004":
@@ -176,6 +199,76 @@ class OpenCluster(unittest.TestCase):
         made = "SELECT count(*) FROM silt.roles WHERE name = 'stranger'"
         self.assertEqual(outcome(self.admin, made), [(0,)])
         self.assertEqual((status(self.address, Origin=f"http://{self.address}"), outcome(self.admin, made)), (200, [(1,)]))
+
+
+class LastingEffects(unittest.TestCase):
+    def test_the_editor_does_not_call_them_rolled_back(self):
+        self.enterContext(mock.patch.dict(os.environ))
+        self.enterContext(mock.patch.object(Bucket, "port", free_port()))
+        bucket, cluster, browser = self.enterContext(Bucket()), self.enterContext(Cluster(*ALLOW)), self.enterContext(Browser())
+        admin = self.enterContext(cluster.connect())
+        admin.execute("CREATE TABLE t (k INT)")
+        browser.open(f"http://{cluster.nodes('query')[0]['console']}/")
+        for sql, said in [
+            ("INSERT INTO t VALUES (1); ALTER SYSTEM SET folding = off", "Rolled back: 1 row.,Done."),
+            ("INSERT INTO t VALUES (1); COPY (SELECT 1 AS k) TO 's3://data/out/' (FORMAT parquet)", "Rolled back: 1 row.,Done: 1 row."),
+            ("COPY t FROM 's3://data/out/' (FORMAT parquet)", "Rolled back: 1 row."),
+        ]:
+            run(browser, f"{sql}; TABLE misspelled")
+            browser.expect("[aria-label=Editor] .error", "42P01")
+            self.assertEqual(browser.text("[aria-label=Result]"), said)
+        self.assertEqual([outcome(admin, "SHOW folding"), outcome(admin, "TABLE t")], [[("off",)], []])
+        self.assertTrue(bucket.keys("out/"))
+
+
+class SilentNode(unittest.TestCase):
+    """The page is on the first query node, and the victim on the second."""
+
+    def setUp(self):
+        self.pool = self.enterContext(ThreadPoolExecutor(1))
+        self.cluster, self.browser = self.enterContext(Cluster("--query-nodes", 3)), self.enterContext(Browser())
+        self.nodes = self.cluster.nodes("query")
+        self.victim = self.cluster.connect(1, options="-c statement_timeout=300s")
+        self.first = self.pool.submit(outcome, self.victim, ENDLESS)
+        self.browser.open(f"http://{self.nodes[0]['console']}/#queries")
+        self.browser.expect("[aria-label=Running]", ENDLESS)
+
+    def pause(self, node):
+        self.cluster.signal(node, signal.SIGSTOP)
+        self.addCleanup(self.cluster.signal, node, signal.SIGCONT)
+
+    def hold_the_list(self):
+        self.browser.script("getSelection().selectAllChildren(document.querySelector('[aria-label=Running] tbody'))")
+
+    def click_cancel(self):
+        self.browser.click(f"//tr[td='{ENDLESS}']//button[.='Cancel']")
+
+    def test_cancel_spares_a_query_that_begins_while_it_waits(self):
+        second = self.pool.submit(outcome, self.victim, ENDLESS.replace("7", "8"))
+        self.hold_the_list()
+        self.pause(self.nodes[2])
+        self.click_cancel()
+        # If the paused node is already down, nothing waits for it, and the click itself ends the first query.
+        if not happens(self.first.done, 1):
+            self.victim.cancel()
+            if happens(second.done, 0.5):
+                self.skipTest("the click and the client's own cancel came together")
+        self.assertEqual(self.first.result(60), "57014")
+        until(lambda: not self.browser.text("[aria-label=Running] button:disabled"), 120, "the click to be answered")
+        self.assertFalse(happens(second.done, 1))
+
+    def test_its_statement_is_not_called_ended_and_each_panel_says_that_it_is_left_out(self):
+        name = self.nodes[1]["name"]
+        self.hold_the_list()
+        self.pause(self.nodes[1])
+        for _ in "while it is silent", "once it is down":
+            self.click_cancel()
+            until(lambda: not self.browser.text("[aria-label=Running] button:disabled"), 120, "the click to be answered")
+            self.assertRegex(self.browser.text("[aria-label=Running] .failure"), f"does not answer|{name} is down")
+            self.browser.expect("[aria-label=Running]", "its sessions are left out")
+            self.browser.expect("[aria-label=Running]", f"{name} is down, so its sessions")
+        self.browser.click("//nav/a[.='Overview']")
+        self.browser.expect("[aria-label='Query waits']", f"nothing from {name}.")
 
 
 class LockedCluster(unittest.TestCase):

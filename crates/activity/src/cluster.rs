@@ -104,7 +104,13 @@ impl ClusterSessions {
     }
 
     /// Returns the numbers that belong to a session. Unless the role may send all the signals, it sends none.
-    pub(crate) async fn signal(&self, role: RoleId, signals: BTreeMap<i32, SessionSignal>) -> Result<BTreeSet<i32>> {
+    /// With `since`, a session counts only if that is when its status last changed.
+    pub(crate) async fn signal(
+        &self,
+        role: RoleId,
+        signals: BTreeMap<i32, SessionSignal>,
+        since: Option<i64>,
+    ) -> Result<BTreeSet<i32>> {
         let answers = self.list(ListSessions(Some(signals.keys().copied().collect()))).await;
         let log = &self.0.log;
         // `silt` cannot lose its rights, so it can end a session even while the log has no leader.
@@ -130,16 +136,26 @@ impl ClusterSessions {
         if let Some(error) = silence.filter(|_| found.len() < signals.len()) {
             return Err(error.context("the session may be on a node that does not answer"));
         }
-        try_join_all(requests.into_iter().map(|(node, request)| self.send(node, request))).await?;
-        Ok(found)
+        let sent = try_join_all(requests.into_iter().map(|(node, request)| self.send(node, request, since))).await?;
+        Ok(sent.into_iter().flatten().collect())
     }
 
-    async fn send(&self, node: Arc<Member>, request: SignalSessions) -> Result<()> {
-        if node.name != self.0.me.name {
-            return self.call(&node, request).await;
+    /// Returns the numbers that were signalled.
+    async fn send(&self, node: Arc<Member>, mut request: SignalSessions, since: Option<i64>) -> Result<Vec<i32>> {
+        let is_own = node.name == self.0.me.name;
+        if let Some(since) = since {
+            // The first list may have waited seconds for a silent node, so the sessions' own node is asked again.
+            let again = ListSessions(Some(request.0.iter().map(|&(pid, _)| pid).collect()));
+            let now = if is_own { self.list_own(&again).await } else { self.call(&node, again).await? };
+            request.0.retain(|&(pid, _)| now.iter().any(|it| it.pid == pid && it.work.status_changed_at == since));
         }
-        self.signal_own(&request);
-        Ok(())
+        let pids = request.0.iter().map(|&(pid, _)| pid).collect();
+        if is_own {
+            self.signal_own(&request);
+        } else {
+            self.call(&node, request).await?;
+        }
+        Ok(pids)
     }
 }
 

@@ -8,6 +8,9 @@
 //! SELECT pg_cancel_backend(pid) FROM …          ─▶  SELECT pid FROM …              ─▶  signals  ─▶  true or false
 //! SELECT count(pg_cancel_backend(pid)) FROM …   ─▶  SELECT array_agg(pid) FROM …   ─▶  signals  ─▶  their number
 //! ```
+//!
+//! The console adds `since => 1799524305000000`, the microseconds of the `state_changed_at` that it showed. A session that
+//! has gone on to something else is then left alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -36,6 +39,7 @@ struct SignalColumn {
     name: String,
     signal: SessionSignal,
     is_counted: bool,
+    since: Option<i64>,
 }
 
 fn name_of(word: &Ident) -> String {
@@ -79,16 +83,30 @@ fn drop_timeout(call: &mut Expr) {
     }
 }
 
-/// If it is one of the calls, puts its argument in its place.
-fn take_call(expr: &mut Expr) -> Option<SessionSignal> {
+fn take_since(call: &mut Expr) -> Option<i64> {
+    let Expr::Function(ast::Function { args: FunctionArguments::List(list), .. }) = call else { return None };
+    let (name, value) = match list.args.last()? {
+        FunctionArg::Named { name, arg, .. } | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => {
+            (name, arg)
+        }
+        _ => return None,
+    };
+    let since = value.to_string().parse().ok().filter(|_| name_of(name) == "since")?;
+    list.args.pop();
+    Some(since)
+}
+
+/// If it is one of the calls, puts its argument in its place, and returns its signal and its `since`.
+fn take_call(expr: &mut Expr) -> Option<(SessionSignal, Option<i64>)> {
     let signal = signal_of(expr)?;
+    let since = take_since(expr);
     if signal == SessionSignal::Terminate {
         drop_timeout(expr);
     }
     let pid = Box::new(only_argument(expr)?.clone());
     let data_type = ast::DataType::Int(None);
     *expr = Expr::Cast { kind: ast::CastKind::Cast, expr: pid, data_type, array: false, format: None };
-    Some(signal)
+    Some((signal, since))
 }
 
 fn take_item(item: &mut SelectItem) -> Option<SignalColumn> {
@@ -98,13 +116,13 @@ fn take_item(item: &mut SelectItem) -> Option<SignalColumn> {
         _ => return None,
     };
     let is_counted = function_of(&expr)? == "count";
-    let signal = take_call(if is_counted { only_argument(&mut expr)? } else { &mut expr })?;
+    let (signal, since) = take_call(if is_counted { only_argument(&mut expr)? } else { &mut expr })?;
     if let Expr::Function(count) = &mut expr {
         count.name = vec![Ident::new("array_agg")].into();
     }
     let name = name_of(&alias);
     *item = SelectItem::ExprWithAlias { expr, alias };
-    Some(SignalColumn { name, signal, is_counted })
+    Some(SignalColumn { name, signal, is_counted, since })
 }
 
 impl SignalCalls {
@@ -142,6 +160,10 @@ impl SignalCalls {
         batches: &mut [RecordBatch],
     ) -> Result<Vec<i32>> {
         let places = self.places_in(columns)?;
+        let since = self.0.iter().find_map(|call| call.since);
+        if self.0.iter().any(|call| call.since != since) {
+            return Err(Error::unsupported("the calls of one query that signal sessions must have the same since"));
+        }
         let mut signals = BTreeMap::new();
         for (call, &place) in self.0.iter().zip(&places) {
             for pid in batches.iter().flat_map(|batch| call.pids(batch.column(place))).flatten() {
@@ -152,7 +174,7 @@ impl SignalCalls {
             }
         }
         let asked = Vec::from_iter(signals.keys().copied());
-        let found = sessions.signal(role, signals).await?;
+        let found = sessions.signal(role, signals, since).await?;
         for (call, &place) in self.0.iter().zip(&places) {
             columns[place].ty = if call.is_counted { ColumnType::BigInt } else { ColumnType::Boolean }.into();
             for batch in &mut *batches {
@@ -162,7 +184,7 @@ impl SignalCalls {
                     RecordBatch::try_from_iter(arrays.into_iter().map(|array| ("", array))).map_err(Error::internal)?;
             }
         }
-        Ok(asked.into_iter().filter(|pid| !found.contains(pid)).collect())
+        Ok(asked.into_iter().filter(|pid| since.is_none() && !found.contains(pid)).collect())
     }
 
     fn places_in(&self, columns: &[ResultColumn]) -> Result<Vec<usize>> {

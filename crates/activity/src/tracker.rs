@@ -141,6 +141,12 @@ impl SessionTracker {
         self.release_ddl(savepoint, RecordReason::Undone);
     }
 
+    /// Nothing more will come of the DDL that has run, because its transaction has ended or is a resend.
+    pub fn close_ddl(&mut self) {
+        self.undo_ddl(0);
+        self.has_run_ddl = false;
+    }
+
     pub fn begin_commit(&mut self) {
         self.is_committing = true;
     }

@@ -43,22 +43,30 @@ export function button(label, act) {
   return made;
 }
 
-/** A titled box that shows what `draw` returns, and calls it again for as long as the box can be seen. */
+/**
+ * A titled box that shows what `draw` returns, and calls it again for as long as the box can be seen.
+ * `draw` is given a function by which to say what its picture lacks.
+ */
 export function livePanel(title, width, draw) {
   const [body, problem] = [element("div"), element("p", { className: "error" })];
   const failure = element("p", { className: "error failure", role: "alert" });
-  const panel = element("section", { className: `panel ${width}`, ariaLabel: title }, element("h2", {}, title), problem, failure, body);
+  // These two come and go without moving the rows under the pointer.
+  const [held, lacks] = [element("span", { className: "faint" }), element("p", { className: "error" })];
+  const panel = element("section", { className: `panel ${width}`, ariaLabel: title }, element("h2", {}, title, held), problem, failure, body, lacks);
   let [dueAt, isDrawing] = [0, false];
   setInterval(async () => {
     if (isDrawing || performance.now() < dueAt || document.hidden || !panel.offsetParent) return;
     isDrawing = true;
     try {
-      show(body, await draw());
+      const warnings = [];
+      const isShown = show(body, await draw((warning) => warnings.push(warning)));
+      held.textContent = isShown ? "" : " · out of date while in use";
+      lacks.textContent = warnings.join("\n");
       problem.textContent = "";
     } catch (error) {
       problem.textContent = error.message + (body.firstChild ? "\nWhat is shown below is out of date." : "");
     }
-    body.className = problem.textContent ? "stale" : "";
+    body.className = problem.textContent || held.textContent ? "stale" : "";
     // Each failure is a row in the history of queries, so a role that lacks the right does not ask again.
     dueAt = problem.textContent.includes("(42501)") ? Infinity : performance.now() + REFRESH_MS;
     isDrawing = false;
@@ -66,12 +74,14 @@ export function livePanel(title, width, draw) {
   return panel;
 }
 
-/** Nothing moves while text is being selected in it, or just as one of its rows' buttons is about to be pressed. */
+/** Nothing moves while text is being selected in it, or just as one of its rows' buttons is about to be pressed. Says whether it is shown. */
 function show(body, content) {
   const [old, selection] = [body.firstChild, getSelection()];
   const isInUse = body.querySelector("td button:hover:not(:focus)") || (!selection.isCollapsed && body.contains(selection.anchorNode));
-  if (isInUse || content.isEqualNode(old)) return;
+  if (content.isEqualNode(old)) return true;
+  if (isInUse) return false;
   const [left, top] = [old?.scrollLeft, old?.scrollTop];
   body.replaceChildren(content);
   content.scrollTo({ left, top });
+  return true;
 }

@@ -25,10 +25,15 @@ export function nodeMap(nodes, extra = () => []) {
 /** `measure` gets each sample with its `value` and its `rate` a second, and returns a number for each line. */
 function metricPanel(title, width, { names, labels, unit, measure }) {
   const [chart, setValues] = lineChart(labels, { unit });
-  const sql = `SELECT node, name, labels, value FROM silt.metrics WHERE name IN ('${names.join("', '")}')`;
+  // Each node that answers has `silt_up`, so one that does not has a row of nulls.
+  const sql = `SELECT n.name AS node, m.name, m.labels, m.value FROM silt.nodes n
+               LEFT JOIN (SELECT * FROM silt.metrics WHERE name IN ('silt_up', '${names.join("', '")}')) m ON m.node = n.name`;
   let [points, last, lastAt] = [[], new Map(), null];
-  return livePanel(title, width, async () => {
-    const [rows, now] = [await records(sql), Date.now() / 1000];
+  return livePanel(title, width, async (warn) => {
+    const [all, now] = [await records(sql), Date.now() / 1000];
+    const rows = all.filter((row) => names.includes(row.name));
+    const silent = all.filter((row) => row.name === null).map((row) => row.node);
+    if (silent.length) warn(`The latest point has nothing from ${silent.sort().join(", ")}.`);
     const key = (row) => [row.node, row.name, row.labels].join();
     // A counter that is new, or whose node has restarted, has no rate yet.
     const rate = (row) => Math.max(0, row.value - (last.get(key(row)) ?? row.value)) / (now - lastAt);

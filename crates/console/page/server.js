@@ -16,19 +16,28 @@ export const runScript = (sql, signal) => post("sql", { ...login, sql }, signal)
 
 export const errorText = ({ code, message, hint }) => `${message} (${code})${hint ? `\n${hint}` : ""}`;
 
-/** The columns and rows of one query. Each value is text, or null. */
+/** The columns, rows and notices of one query. Each value is text, or null. */
 export async function query(sql) {
-  const { results, error } = await runScript(sql, AbortSignal.timeout(QUERY_TIMEOUT_MS)).catch((error) => {
+  const { results, notices, error, is_cut } = await runScript(sql, AbortSignal.timeout(QUERY_TIMEOUT_MS)).catch((error) => {
     throw error.name === "TimeoutError" ? new Error("The node does not answer.") : error;
   });
   if (error) throw new Error(errorText(error));
-  return results[0];
+  return { ...results[0], notices, isCut: is_cut };
 }
 
 /** The same, as an object for each row. */
 export async function records(sql) {
   const { columns, rows } = await query(sql);
   return rows.map((row) => Object.fromEntries(columns.map((name, place) => [name, row[place]])));
+}
+
+/** The start of a list. `warn` is told of whatever is left out. */
+export async function firstRows(sql, maxRows, warn) {
+  const { columns, rows, notices, isCut } = await query(`${sql} LIMIT ${maxRows + 1}`);
+  for (const notice of notices) warn(notice);
+  const shown = rows.slice(0, maxRows);
+  if (isCut || rows.length > maxRows) warn(`Only the first ${shown.length.toLocaleString("en")} are shown.`);
+  return { columns, rows: shown };
 }
 
 export async function logIn(user, password) {

@@ -23,6 +23,9 @@ const MAX_REPLY_BYTES: u64 = 2 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
 /// After these errors, a commit may have happened.
 const IN_DOUBT: [&str; 3] = ["40003", "08006", "57P01"];
+/// The client library gives up at a `COPY … TO STDOUT`, while the server goes on with the script.
+const LOST_SESSION_HINT: &str = "Statements that have no result here may have run, and been committed. \
+    The node may be stopping, or the script has a COPY from STDIN or to STDOUT, which the console cannot show.";
 
 #[derive(Deserialize)]
 pub(crate) struct ConsoleScript {
@@ -67,7 +70,7 @@ impl From<tokio_postgres::Error> for ScriptError {
             None => Self {
                 code: "08006".to_owned(),
                 message: format!("the session has ended: {error}"),
-                hint: Some("The node may be stopping. The console cannot run COPY from STDIN or to STDOUT.".to_owned()),
+                hint: Some(LOST_SESSION_HINT.to_owned()),
             },
         }
     }

@@ -129,11 +129,15 @@ impl Session {
         }
     }
 
-    pub(super) async fn copy_out(&mut self, sql: &str) -> Result<u64> {
+    pub(super) async fn copy_out(&mut self, sql: &str, is_last: bool) -> Result<u64> {
         let permit = self.client.watch(self.server.engine.admit(self.variables.query.role, sql)).await?;
         match parse_copy_out(sql)? {
             (query, CopyDestination::Client(options)) => self.send_copy(query, permit, options).await,
-            (query, CopyDestination::Objects(url)) => self.export(query, permit, &url).await,
+            (query, CopyDestination::Objects(url)) => {
+                let rows = self.export(query, permit, &url).await?;
+                self.warn_of_lasting_effect("an export", is_last);
+                Ok(rows)
+            }
         }
     }
 

@@ -68,6 +68,7 @@ use self::portal::Portal;
 use self::prepared::Prepared;
 use self::role::LoginWatch;
 pub(crate) use self::startup::SessionList;
+use self::statement::Statement;
 use self::variables::SessionVariables;
 use crate::PostgresSettings;
 use crate::wire::{Client, ClientMessage, HeldMemory, NewConnection, SessionBudgets, Severity, violation};
@@ -111,6 +112,8 @@ struct Session {
     is_skipping: bool,
     /// Whether the present statement has committed its block, and has more to do. It can then no longer report an error.
     has_committed: bool,
+    /// Whether the present statement has ended a block that is known to be a resend, and so has changed nothing.
+    has_ended_resend: bool,
     /// Whether the last reply was `ReadyForQuery`, outside any block. The session can then end with nothing half done.
     is_idle: bool,
     /// Whether the client is likely to be waiting for what is buffered, even if it has sent more.
@@ -195,6 +198,7 @@ impl Session {
             portals_opened: 0,
             is_skipping: false,
             has_committed: false,
+            has_ended_resend: false,
             is_idle: true,
             has_rows_to_send: false,
             last_began_writing: Instant::now(),
@@ -304,14 +308,21 @@ impl Session {
         }
     }
 
-    fn note_success(&mut self, statement: &statement::Statement, tag: &str) {
-        let is_open = self.block.writes.is_some();
-        let effect = match statement {
-            _ if !statement.is_ddl(tag) || self.block.resent.is_some() => CatalogEffect::None,
-            statement::Statement::Write(_) | statement::Statement::Command(_) if is_open => CatalogEffect::Uncommitted,
+    fn note_success(&mut self, statement: &Statement, tag: &str) {
+        let executed = match statement {
+            Statement::Execute { name, .. } => self.statements.get(name),
+            _ => None,
+        };
+        let effect = match executed.map_or(statement, |prepared| &prepared.statement) {
+            Statement::AlterSystem { .. } => CatalogEffect::Committed,
+            ran if !ran.is_ddl(tag) || self.block.resent.is_some() || self.has_ended_resend => CatalogEffect::None,
+            _ if self.block.writes.is_some() => CatalogEffect::Uncommitted,
             _ => CatalogEffect::Committed,
         };
         self.activity.end(tag, effect);
+        if matches!(tag, "COMMIT" | "ROLLBACK") && self.block.state == BlockState::Implicit {
+            self.activity.close_ddl();
+        }
         for warning in self.activity.take_warnings() {
             self.client.replies.warning(SqlState::WARNING, &warning);
         }

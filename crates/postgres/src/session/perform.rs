@@ -60,7 +60,7 @@ impl Session {
             }
             Statement::CopyIn(sql) => return Ok(copied(Box::pin(self.copy_in(sql)).await?)),
             Statement::Load(sql) => return Ok(copied(Box::pin(self.load(sql, position.is_last)).await?)),
-            Statement::CopyOut(sql) => return Ok(copied(Box::pin(self.copy_out(sql)).await?)),
+            Statement::CopyOut(sql) => return Ok(copied(Box::pin(self.copy_out(sql, position.is_last)).await?)),
             Statement::Begin(modes) => self.begin(*modes).map(|()| "BEGIN")?,
             Statement::Commit | Statement::Rollback => {
                 if self.block.state == BlockState::Implicit {
@@ -153,6 +153,7 @@ impl Session {
                 if let Some(choice) = *foreign_keys {
                     Box::pin(self.server.transactions.set_foreign_keys(role, choice)).await?;
                 }
+                self.warn_of_lasting_effect("ALTER SYSTEM", position.is_last);
                 "ALTER SYSTEM"
             }
             Statement::Prepare { name, type_oids, statement, text_bytes } => {
@@ -205,6 +206,14 @@ impl Session {
             Statement::Needless(tag) => tag,
         };
         Ok(StatementOutcome::Done(tag.into()))
+    }
+
+    /// For a statement that takes effect by itself, in a block that may yet be rolled back. The console reads this code.
+    pub(super) fn warn_of_lasting_effect(&mut self, what: &str, is_last: bool) {
+        if !is_last || self.block.state != BlockState::Implicit {
+            let message = format!("{what} takes effect at once, and a rollback does not undo it");
+            self.client.replies.warning(SqlState::ACTIVE_TRANSACTION, &message);
+        }
     }
 
     fn reset_all(&mut self) -> Result<()> {

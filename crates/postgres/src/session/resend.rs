@@ -88,6 +88,24 @@ impl Session {
         })
     }
 
+    /// Call this before a numbered commit, so that the history does not list a resend's DDL as a change. The commit cannot
+    /// tell: it gets the same answer when the log has lost its first reply. `last` is a write that commits as it runs.
+    pub(super) async fn note_resent_ddl(
+        &mut self,
+        role: RoleId,
+        source: &SourcePosition,
+        last: Option<&str>,
+    ) -> Result<()> {
+        let may_be_ddl = |sql| !StatementWords::new(sql).eat_any(&["insert", "update", "delete", "merge", "with"]);
+        if (self.activity.savepoint() > 0 || last.is_some_and(may_be_ddl))
+            && self.client.watch(Box::pin(self.server.transactions.is_resend(role, source.clone()))).await?
+        {
+            self.activity.close_ddl();
+            self.has_ended_resend = true;
+        }
+        Ok(())
+    }
+
     /// What the block must fail with if it turns out to be a resend after all.
     pub(super) fn error_if_resent(&self) -> Option<Error> {
         let message = "this sequence number has been committed, so the rows that were returned may not be those stored";
@@ -128,7 +146,7 @@ impl Session {
                 return Err(error);
             }
             self.block.writes = None;
-            self.activity.undo_ddl(0);
+            self.activity.close_ddl();
             self.block.resent = Some(source);
             return Ok(());
         }

@@ -71,6 +71,7 @@ impl Session {
 
     /// Starts a statement's clock.
     pub(super) fn begin_statement(&mut self) {
+        self.has_ended_resend = false;
         self.client.begin_statement(self.statement_timeout());
     }
 

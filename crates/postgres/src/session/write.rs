@@ -110,6 +110,7 @@ impl Session {
     ) -> Result<Done> {
         self.refuse_if_renumbered().await?;
         if let Some(source) = self.source()? {
+            self.note_resent_ddl(writes.role(), &source, Some(sql)).await?;
             self.number(&mut writes, source);
         }
         let settings = self.statement_settings();
@@ -196,6 +197,7 @@ impl Session {
             if source != self.block.resent {
                 return Err(resend::renumbered());
             }
+            self.has_ended_resend = true;
             return Ok(());
         }
         self.refuse_if_renumbered().await?;
@@ -207,6 +209,7 @@ impl Session {
         };
         // A numbered transaction is committed even if it wrote nothing, so that its sequence number is used up.
         let mut writes = self.take_writes()?;
+        self.note_resent_ddl(writes.role(), &source, None).await?;
         self.number(&mut writes, source);
         match writes.commit().await {
             Ok(()) => Ok(()),
