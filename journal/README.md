@@ -503,6 +503,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-663: Log nodes that stop in turn do not start at new addresses](bugs/a-663-pledges-to-old-addresses.md)
 - [A-681: A repeatable clone is blamed for another's DDL](bugs/a-681-a-repeatable-clone-fails.md)
 - [A-703: A view of `pg_stat_activity` shows a dropped namesake's past rows](bugs/a-703-a-name-from-the-sessions.md)
+- [A-704: The advisor's record of aggregates fills a query node](bugs/a-704-kept-demands.md)
 - [J-9: A parameter is read as another number in each place](bugs/j-9-a-number-with-several-places.md)
 - [J-10: An open insert loses a value to a column that is copied and dropped](bugs/j-10-a-column-that-is-copied-and-dropped.md)
 - [J-11: `IF NOT EXISTS` fails for the name of a sequence](bugs/j-11-if-not-exists-and-a-sequence.md)

@@ -11,6 +11,10 @@ use silt_matching::{BUCKET_UNITS, Expense, WantedRollup};
 use tokio::time::Instant;
 
 const MAX_DEMANDS: usize = 1024;
+/// For the expressions of all of them. An ordinary demand takes a few kilobytes.
+const MAX_BYTES: usize = 16 << 20;
+/// A larger demand is not recorded, since it would push out many others.
+const MAX_DEMAND_BYTES: usize = MAX_BYTES / 8;
 /// A demand is counted afresh after this long, so that its rate is a recent one.
 const MAX_AGE: Duration = Duration::from_secs(4 * 3600);
 
@@ -22,6 +26,8 @@ pub(crate) struct UnmetDemand {
     pub wanted: Arc<WantedRollup>,
     /// A smaller rollup that would do, while all the queries have had the same values.
     pub for_its_values: Option<Arc<WantedRollup>>,
+    /// What those two took when it was first seen.
+    pub size_bytes: usize,
     pub queries: u64,
     /// What their edges would have cost, with each unit of bucket.
     pub edges: [u64; BUCKET_UNITS.len()],
@@ -49,11 +55,17 @@ impl Demands {
 
     pub fn record(&self, table: TableId, expense: Expense) {
         let Expense { wanted, for_its_values, rows, paid, used_rollups, edges, cuts, since } = expense;
+        let for_its_values = for_its_values.filter(|narrow| narrow.size_bytes() <= MAX_DEMAND_BYTES);
+        let size_bytes = wanted.size_bytes() + for_its_values.as_ref().map_or(0, WantedRollup::size_bytes);
+        if size_bytes > MAX_DEMAND_BYTES {
+            return;
+        }
         let key = (table, BuildHasherDefault::<DefaultHasher>::new().hash_one(&wanted));
         let now = Instant::now();
         let for_its_values = for_its_values.map(Arc::new);
         let new = UnmetDemand {
             wanted,
+            size_bytes,
             queries: 0,
             for_its_values: for_its_values.clone(),
             edges: Default::default(),
@@ -67,16 +79,12 @@ impl Demands {
             declined_until: None,
         };
         let mut demands = self.0.lock();
-        if demands.len() >= MAX_DEMANDS
-            && !demands.contains_key(&key)
-            && let Some((&stalest, _)) = demands.iter().min_by_key(|(_, demand)| (demand.queries > 1, demand.last_seen))
-        {
-            demands.remove(&stalest);
+        let is_outdated = |old: &UnmetDemand| old.used_rollups != used_rollups || now - old.first_seen > MAX_AGE;
+        if demands.get(&key).is_none_or(is_outdated) {
+            demands.remove(&key);
+            make_room(&mut demands, size_bytes);
         }
-        let demand = demands.entry(key).or_insert_with(|| new.clone());
-        if demand.used_rollups != used_rollups || now - demand.first_seen > MAX_AGE {
-            *demand = new;
-        }
+        let demand = demands.entry(key).or_insert(new);
         demand.queries += 1;
         demand.edges.iter_mut().zip(edges).for_each(|(all, own)| *all = all.saturating_add(own));
         if demand.for_its_values != for_its_values {
@@ -87,6 +95,16 @@ impl Demands {
         demand.rows = demand.rows.saturating_add(rows);
         demand.paid = demand.paid.saturating_add(paid);
         demand.last_seen = now;
+    }
+}
+
+/// Forgets the stalest demands, first those of only one query, until one more of this size fits.
+fn make_room(demands: &mut BTreeMap<DemandKey, UnmetDemand>, size_bytes: usize) {
+    let mut bytes = size_bytes + demands.values().map(|demand| demand.size_bytes).sum::<usize>();
+    while (demands.len() >= MAX_DEMANDS || bytes > MAX_BYTES)
+        && let Some((&stalest, _)) = demands.iter().min_by_key(|(_, demand)| (demand.queries > 1, demand.last_seen))
+    {
+        bytes -= demands.remove(&stalest).map_or(0, |demand| demand.size_bytes);
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 use itertools::Itertools;
@@ -73,6 +74,24 @@ pub struct Expense {
 }
 
 impl WantedRollup {
+    /// About what its expressions take, with their literals and aliases.
+    pub fn size_bytes(&self) -> usize {
+        let mut bytes = size_of::<Self>();
+        for root in [&self.conditions, &self.sliced, &self.others, &self.counts, &self.sums].into_iter().flatten() {
+            let _ = root.apply(|expr| {
+                bytes += size_of::<Expr>()
+                    + match expr {
+                        Expr::Literal(value, _) => value.size(),
+                        Expr::Alias(alias) => alias.name.len(),
+                        Expr::Column(column) => column.name.len(),
+                        _ => 0,
+                    };
+                Ok(TreeNodeRecursion::Continue)
+            });
+        }
+        bytes
+    }
+
     /// Given `values`, it is the rollup for those values only, and for any window.
     pub(crate) fn of(
         split: &SplitAggregate,
