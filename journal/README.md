@@ -445,9 +445,15 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-540: After `UNDROP`, a table no longer shares its `SERIAL` with its `LIKE` copies](bugs/a-540-an-undropped-lender.md)
 - [A-543: A borrowed `SERIAL` starts again at 1 after `UNDROP` or `BEFORE TRUNCATE`](bugs/a-543-a-borrower-starts-again.md)
 - [A-546: Two restores of one backup give the same `SERIAL` values](bugs/a-546-two-restores-skip-alike.md)
-- [A-545: A `TRUNCATE` by `1cfe6aed` is displaced when it is repeated after the upgrade (open)](bugs/a-545-a-truncation-repeated-across-the-upgrade.md)
+- [A-545: A `TRUNCATE` by `1cfe6aed` is displaced when it is repeated after the upgrade](bugs/a-545-a-truncation-repeated-across-the-upgrade.md)
+- [A-740: `UNDROP` parts a table that was once swapped in from its staging table](bugs/a-740-an-undropped-table-that-was-swapped-in.md)
+- [A-741: Dropping the table from before a swap parts the new one from its staging table](bugs/a-741-the-table-from-before-a-swap.md)
+- [A-742: A failed `silt load --create` displaces the dropped table of that name](bugs/a-742-a-failed-load-displaces-a-dropped-table.md)
+- [A-744: A table that is undropped after a restore gives the values of lost transactions](bugs/a-744-an-undrop-after-a-restore.md)
+- [A-745: `UNDROP` does not join a staging table that was restored or restarted meanwhile](bugs/a-745-a-restarted-borrower.md)
+- [H-49: `UNDROP` fails in the transaction that renames its schema](bugs/h-49-an-undrop-beside-its-schemas-rename.md)
 - [H-48: Two kinds of copy pass for a backup's author (open)](bugs/h-48-a-copy-passes-for-a-backups-author.md)
-- [A-565: The upgraded cluster is refused after an interrupted backup of `1cfe6aed` (open)](bugs/a-565-an-unnoted-backup-of-the-release.md)
+- [A-565: The upgraded cluster is refused after an interrupted backup of `1cfe6aed`](bugs/a-565-an-unnoted-backup-of-the-release.md)
 - [A-640: A snapshot from after a table was mended cannot be restored from](bugs/a-640-a-mended-table-is-saved-as-damaged.md)
 - [A-641: Many damaged tables slow the restart of a delta node](bugs/a-641-carried-tablets-one-at-a-time.md)
 - [A-350: A lost file that a later fold has replaced is never made again](bugs/a-350-a-replaced-file-is-lost.md)
@@ -511,7 +517,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-684: Two inch marks make a load divide a file of tabs at its commas](bugs/a-684-inch-marks.md)
 - [A-685: A view of `enabled_roles` shows a dropped namesake's past rows](bugs/a-685-enabled-roles-of-a-namesake.md)
 - [A-686: A parameter between a `VARCHAR` and a `CHAR` ignores the former's spaces](bugs/a-686-a-range-of-varchar-and-char.md)
-- [A-680: Two splits of every tablet fail an open transaction (open)](bugs/a-680-splits-pass-for-a-truncation.md)
+- [A-680: Two splits of every tablet fail an open transaction](bugs/a-680-splits-pass-for-a-truncation.md)
 - [A-600: A snapshot ends a warning while a busy row keeps a wrong large value](bugs/a-600-a-busy-row-ends-a-warning.md)
 - [A-601: A column that returns in a snapshot of some rows gets no warning](bugs/a-601-a-column-returns-in-a-snapshot.md)
 - [A-602: An unchanged array beside compressed texts becomes null](bugs/a-602-an-array-beside-compressed-texts.md)

@@ -8,4 +8,4 @@
 
 **Test.** Its cases in `tests/bugs/late_writers.py`.
 
-**Cost.** It also gets `40001` if every tablet is split twice meanwhile. A lone statement starts again.
+**Cost.** A lone statement starts again.

@@ -1,4 +1,4 @@
-# A-545: A `TRUNCATE` by `1cfe6aed` is displaced when it is repeated after the upgrade (open)
+# A-545: A `TRUNCATE` by `1cfe6aed` is displaced when it is repeated after the upgrade
 
 **Found by** an independent test of undo, restores and rights, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause.** That release did not note which tables were unwritten since their truncation, and its entries must be decided as they were.
 
-**Open.** No fix has been built. A leader could find those tables in the last manifest, and tell the log. It matters only for a day after the upgrade.
+**Fix.** The log does know each table's last write. If that is the old truncation itself, a `TRUNCATE` or `DROP TABLE` first asks the delta nodes whether that entry left the table empty, and tells the log.
 
-**Tests.** The case of A-545.
+**Cost.** That one statement needs the table's delta nodes. A restore counts as a write to every table, so a truncation from before both the upgrade and a restore in place is still displaced.
+
+**Tests.** The cases of A-545.

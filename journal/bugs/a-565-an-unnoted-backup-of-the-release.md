@@ -1,4 +1,4 @@
-# A-565: The upgraded cluster is refused after an interrupted backup of `1cfe6aed` (open)
+# A-565: The upgraded cluster is refused after an interrupted backup of `1cfe6aed`
 
 **Found by** an independent test of the fix of A-391, by a model.
 
@@ -6,6 +6,10 @@
 
 **Cause.** That release tells the cluster of a backup only after its entry is in place. Without that note, the cluster looks like a copy from before the backup.
 
-**Open.** The history of queries was tried as a proof, but that release does not record `CREATE SNAPSHOT` there. To trust the cluster anyway would let a stale copy drop the real backups again. The changelog has the upgrade step.
+**Fix.** Before its first checkpoint, an upgraded cluster records its last 32 as ones that a backup may have. That proves the usual case, in which the upgrade itself interrupted the command.
 
-**Tests.** The cases of A-565. The control shows that `--take-over` mends it.
+An older snapshot has no proof. The history of queries was tried, but that release does not record `CREATE SNAPSHOT` there. So the cluster is let in as a successor, if it had passed that LSN before the upgrade and knows of the backup before. A stale copy that meets both conditions then drops nothing of the original's, and does not shut it out.
+
+**Cost.** In that second case, backups warn and a restore needs `--snapshot`, until one has `--take-over`.
+
+**Tests.** The cases of A-565.

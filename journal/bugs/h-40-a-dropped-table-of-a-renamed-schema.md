@@ -8,6 +8,6 @@
 
 **Fix.** The commit moves the dropped tables too. One stays under the old name if it would displace a table that was dropped under the new one. Creating the old schema again reaches it.
 
-**Cost.** Two more edits for each dropped table of the schema. The transaction that renames does not yet see them under the new name, and gets `40001` if it undrops one under the old.
+**Cost.** Two more edits for each dropped table of the schema.
 
 **Tests.** The cases of H-40. The second guards the fix, and held before it too.

@@ -6,6 +6,10 @@
 
 **Cause.** The image has the original's log, store and folder. An entry of data version 16 does not say where its author was, so there any fresh copy passes.
 
-**Open.** No fix is possible for an image: it is exactly the original after a restart, and that must go on backing up. For an old entry, asking for `--take-over` would stop every scheduled `--keep` at the upgrade. Comparing the log nodes' addresses would do the same wherever those change. Neither was built.
+**Partly fixed.** An image was first thought to be exactly the original after a restart. But a copy of the files has a folder that was made later, and a copy of the disk runs on a machine with another id. An entry now records both. A folder that is younger than an entry of data version 16 is not that entry's author.
 
-**Tests.** The case of H-48 has the image.
+**Cost.** A cluster whose folder is copied back, or whose disk moves to another machine, needs `--take-over` once.
+
+**Open.** With `--url` and a bucket, the command sees neither. Only root can read the machine's id. `/etc/machine-id` was not used, since images keep it and containers change it. Comparing the nodes' machines or addresses would stop `--keep` wherever nodes come and go.
+
+**Tests.** The cases of H-48. Those of A-391 and A-565 now unpack the original's store on a file system that has no times of birth, since a folder that is unpacked today is a copy.

@@ -125,7 +125,7 @@ def beside_splits(split_rows):
     with Cluster(*SMALL, "--set", f"fold.split_rows={split_rows}") as cluster:
         inserts, updates, b = cluster.connect(0), cluster.connect(0), cluster.connect(1)
         b.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 1), (2, 2)")
-        tablets = lambda: b.execute("SELECT count(*) FROM silt.tablets").fetchone()[0]
+        tablets = lambda: {row[1] for row in b.execute("SELECT * FROM silt.tablets") if row[0] == "t"}
         for statement in "BEGIN", "INSERT INTO t VALUES (3, 3)", "SELECT n FROM t WHERE k = 3":
             inserts.execute(statement)
         updates.execute("BEGIN; UPDATE t SET n = 5 WHERE k = 1")
@@ -136,8 +136,7 @@ def beside_splits(split_rows):
             b.execute(f"INSERT INTO t SELECT g, g FROM generate_series(100, {rows}) g")
             b.execute("CHECKPOINT")
             if split_rows < rows:
-                due = before + (6 if rows == 300 else 8)
-                until(lambda due=due: b.execute("CHECKPOINT") and tablets() >= due, 120)
+                until(lambda before=before: b.execute("CHECKPOINT") and not tablets() & before, 120)
         got = [outcome(db, "COMMIT") for db in (inserts, updates)]
         assert got == ["COMMIT"] * 2, f"nobody touched their rows or ran DDL, but after two rounds of splits the commits gave {got}"
 

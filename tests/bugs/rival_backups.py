@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import subprocess
 import tempfile
 import threading
 from pathlib import Path
@@ -194,6 +195,38 @@ def a_fresh_image_of_a_machine_drops_none_of_the_originals_snapshots():
         shutil.copytree(original, cluster.dir, ignore=shutil.ignore_patterns("query-*", "delta-*"))
         cluster.up()
         back_up(cluster, place, "--keep", 1)
+        assert 1 in numbers(place), "the image has dropped the original's only snapshot"
+
+
+@case
+def an_image_on_other_hardware_drops_none_of_the_originals_snapshots():
+    """The folder is the very same. Only this case's own mount namespace sees the made-up machine."""
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/sys/class"], check=True)
+    machine = Path("/sys/class/dmi/id/product_uuid")
+    machine.parent.mkdir(parents=True)
+    with Cluster(*SMALL) as cluster, tempfile.TemporaryDirectory() as place:
+        kept = []
+        for name in "original", "original", "image":
+            machine.write_text(name)
+            back_up(cluster, place, "--keep", 1)
+            kept.append(numbers(place))
+        assert kept == [[1], [2], [2, 3]], f"the place had the snapshots {kept}"
+
+
+@case
+def an_image_that_is_backed_up_by_its_address_drops_none_of_the_originals_snapshots():
+    """The command sees neither the folder nor the machine."""
+    with Cluster(*SMALL, "--store", "emulator", "--calm") as cluster, tempfile.TemporaryDirectory() as scratch:
+        place, original = f"{scratch}/place", f"{scratch}/original"
+        os.environ.update(AWS_ACCESS_KEY_ID="silt", AWS_SECRET_ACCESS_KEY="silt", AWS_REGION="us-east-1", AWS_ALLOW_HTTP="true")
+        os.environ.update(AWS_ENDPOINT_URL=cluster.status()["emulator"]["url"])
+        command = "backup", "--url", f"postgresql://silt@{cluster.nodes('query')[0]['sql']}/silt?sslmode=disable", "--to", place, "--keep", 1
+        assert finish(start(*command))[0] == 0
+        cluster.silt("down")
+        shutil.move(cluster.dir, original)
+        shutil.copytree(original, cluster.dir, ignore=shutil.ignore_patterns("query-*", "delta-*"))
+        cluster.up()
+        finish(start(*command))
         assert 1 in numbers(place), "the image has dropped the original's only snapshot"
 
 

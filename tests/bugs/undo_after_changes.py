@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import subprocess
 import tarfile
 import tempfile
 import threading
@@ -12,8 +13,9 @@ import psycopg
 from backups_cases import finish, start
 from harness import Cluster, case, outcome
 from lesser import upgraded
-from operator_cases import run
+from operator_cases import SMALL, run
 from rival_backups import back_up, numbers
+from storage import ALLOW, Bucket, parquet
 from unsaved_rows import UNTRUNCATE, check_undo
 
 RELEASED = Path(__file__).parents[1] / "formats/fixtures/data-version-16.tar.gz"
@@ -46,6 +48,27 @@ def a_dropped_table_follows_its_schema_to_a_new_name():
 
 
 @case
+def a_table_is_undropped_in_the_transaction_that_renames_its_schema():
+    """H-49"""
+    drop = ["CREATE SCHEMA a", "ALTER TABLE t SET SCHEMA a", "DROP TABLE a.t"]
+    rename_first, rename_last = "ALTER SCHEMA a RENAME TO b; UNDROP TABLE b.t", "UNDROP TABLE b.t; ALTER SCHEMA b RENAME TO c"
+    check_undo([*drop, rename_first, "INSERT INTO b.t VALUES (3)", "DROP TABLE b.t", rename_last, "ALTER TABLE c.t SET SCHEMA public"], [1, 2, 3])
+
+
+@case
+def a_repeatable_clone_has_what_a_repeatable_query_has():
+    with Cluster(*SMALL) as cluster:
+        reader, cloner, other = (cluster.connect() for _ in range(3))
+        run(other, "CREATE TABLE t (k INT PRIMARY KEY, v INT)", "INSERT INTO t VALUES (1, 1)")
+        run(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1")
+        run(cloner, "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TABLE first (k INT)")
+        run(other, "ALTER TABLE t DROP v", "ALTER TABLE t ADD v INT DEFAULT 7")
+        run(cloner, "CREATE TABLE c CLONE t", "COMMIT")
+        read, cloned = outcome(reader, "SELECT * FROM t"), outcome(other, "SELECT * FROM c")
+        assert cloned == read, f"the query gave {read}, and the clone has {cloned}"
+
+
+@case
 def a_renamed_schemas_dropped_table_displaces_no_other():
     drops = ["CREATE SCHEMA a", "CREATE TABLE a.t AS SELECT 7 AS k", "CREATE SCHEMA b", "ALTER TABLE t SET SCHEMA b", "DROP SCHEMA b CASCADE"]
     undo = ["UNDROP TABLE b.t", "CREATE SCHEMA a", "UNDROP TABLE a.t", "CREATE VIEW t AS SELECT k FROM b.t UNION ALL SELECT -k FROM a.t"]
@@ -69,12 +92,21 @@ def a_table_that_the_release_undropped_is_not_its_former_owners_to_undrop():
         assert got == ["42501", "UNDROP TABLE"], f"undropping t and u gave {got}"
 
 
-def back_up_after_the_upgrade(name):
-    """`1cfe6aed` backed up `original` to `place`, and then elsewhere. `copy` is from before both."""
+def unpacked(fixture, old_store):
+    """A folder that is made now is that of a copy. So the store that stands for an original's is on a file system with no such times."""
     cluster = Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB")
     cluster.options[:2] = "--port", 18000
-    with tarfile.open(Path(__file__).with_name("old-copied.tar.gz")) as archive:
+    if old_store:
+        Path(cluster.dir, old_store).mkdir(parents=True)
+        subprocess.run(["mount", "-t", "ramfs", "ramfs", Path(cluster.dir, old_store)], check=True)
+    with tarfile.open(Path(__file__).with_name(fixture)) as archive:
         archive.extractall(cluster.dir)
+    return cluster
+
+
+def back_up_after_the_upgrade(name, is_fresh=False):
+    """`1cfe6aed` backed up `original` to `place`, and then elsewhere. `copy` is from before both."""
+    cluster = unpacked("old-copied.tar.gz", not is_fresh and f"{name}/store")
     place, cluster.dir = f"{cluster.dir}/place", f"{cluster.dir}/{name}"
     with cluster:
         run(cluster.connect(), *[insert(9)] * 200)
@@ -92,6 +124,13 @@ def an_upgraded_copy_spares_the_backups_of_the_release():
 def an_upgraded_original_goes_on_with_the_backups_of_the_release():
     got = back_up_after_the_upgrade("original")
     assert got == (0, [2]), f"the backup's exit code and the snapshots are {got}"
+
+
+@case
+def a_fresh_copy_that_is_upgraded_spares_the_backups_of_the_release():
+    """H-48"""
+    got = back_up_after_the_upgrade("original", is_fresh=True)
+    assert got == (0, [1, 2]), f"the backup's exit code and the snapshots are {got}"
 
 
 @case
@@ -127,15 +166,20 @@ def a_truncation_by_the_release_is_still_undone_after_it_is_repeated():
         assert got == [(5,)], f"the table has {got} rows"
 
 
+@case
+def a_truncation_by_the_release_is_still_undone_after_an_undrop():
+    with upgraded(RELEASED) as db:
+        run(db, "DROP TABLE emptied_folded", "UNDROP TABLE emptied_folded", "TRUNCATE emptied_folded", "RESTORE TABLE emptied_folded BEFORE TRUNCATE")
+        got = outcome(db, "SELECT count(*) FROM emptied_folded")
+        assert got == [(5,)], f"the table has {got} rows"
+
+
 def back_up_after_an_interrupted_one(*options):
     """`1cfe6aed`'s command was killed as it put its entry in `backup`, and the cluster has forgotten that checkpoint."""
-    cluster = Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB")
-    cluster.options[:2] = "--port", 18000
-    with tarfile.open(Path(__file__).with_name("old-unnoted-backup.tar.gz")) as archive:
-        archive.extractall(cluster.dir)
-    with cluster:
+    with unpacked("old-unnoted-backup.tar.gz", "store") as cluster:
         endings = [back_up(cluster, f"{cluster.dir}/backup", *given) for given in (options, ())]
         assert [code for code, _ in endings] == [0, 0], f"the backups ended with {endings}"
+        assert "warning" not in endings[0][1] + endings[1][1], f"the backups ended with {endings}"
 
 
 @case
@@ -147,3 +191,25 @@ def an_upgraded_cluster_goes_on_after_an_interrupted_backup():
 @case
 def an_upgraded_cluster_goes_on_after_an_interrupted_backup_control():
     back_up_after_an_interrupted_one("--take-over")
+
+
+@case
+def a_cluster_that_ran_on_after_an_interrupted_backup_adds_snapshots_and_spares_that_one():
+    """The same cluster, after `1cfe6aed` has taken later checkpoints. Nothing tells it from a copy any more."""
+    with unpacked("old-forgotten-backup.tar.gz", "store") as cluster:
+        place = f"{cluster.dir}/backup"
+        got = [(back_up(cluster, place, "--keep", 1, *given)[0], numbers(place)) for given in ((), (), ["--take-over"])]
+        assert got == [(0, [1, 2]), (0, [1, 3]), (0, [4])], f"the backups' exit codes and the snapshots are {got}"
+
+
+@case
+def a_failed_load_leaves_the_dropped_table_of_its_name():
+    """A-742"""
+    with Bucket() as bucket, Cluster(*SMALL, *ALLOW) as cluster:
+        bucket.put("x/a", parquet({"k": [1, None]}))
+        db, name = cluster.connect(), '"A b".t'
+        run(db, 'CREATE SCHEMA "A b"', f"CREATE TABLE {name} AS SELECT 7 AS k", f"DROP TABLE {name}")
+        code, said = finish(start("load", "--dir", cluster.dir, "--create", "--key", "k", name, "s3://data/x/"))
+        assert code == 1 and "23502" in said
+        got = [outcome(db, step) for step in (f"UNDROP TABLE {name}", f"SELECT k FROM {name}")]
+        assert got == ["UNDROP TABLE", [(7,)]], f"UNDROP and the query gave {got}"

@@ -3,7 +3,7 @@
 import tempfile
 
 from harness import Cluster, case, outcome
-from operator_cases import SMALL, Restored, run
+from operator_cases import SMALL, Restored, restored_in_place, run
 
 add = "INSERT INTO {} (v) VALUES ('{}')".format
 
@@ -42,6 +42,65 @@ def a_staged_key_replaces_no_row_if_the_borrower_is_undropped_first():
 @case
 def a_staged_key_replaces_no_row_control():
     check_staging()
+
+
+SWAP = """BEGIN; CREATE TABLE t_new (LIKE t INCLUDING ALL); INSERT INTO t_new SELECT * FROM t;
+    ALTER TABLE t RENAME TO t_old; ALTER TABLE t_new RENAME TO t; COMMIT"""
+STAGE_ANEW = "DROP TABLE staging; CREATE TABLE staging (LIKE t INCLUDING ALL)"
+
+
+@case
+def a_staged_key_replaces_no_row_of_a_swapped_table_that_was_undropped():
+    """A-740"""
+    check_staging(SWAP, "DROP TABLE t_old", STAGE_ANEW, "DROP TABLE t", add("staging", "meanwhile"), "UNDROP TABLE t")
+
+
+@case
+def a_staged_key_replaces_no_row_if_the_table_from_before_a_swap_is_undropped():
+    drops = "DROP TABLE t_old", add("t", "heir"), "DROP TABLE t", add("staging", "alone")
+    back = "UNDROP TABLE t_old", "INSERT INTO t_old (v) SELECT NULL", "UNDROP TABLE t", add("t", "back")
+    check_staging(SWAP, *drops, *back, "DROP TABLE t_old", "DROP TABLE staging", "UNDROP TABLE t_old", "UNDROP TABLE staging")
+
+
+@case
+def a_staged_key_replaces_no_row_after_the_table_from_before_a_swap_is_dropped():
+    """A-741"""
+    check_staging(SWAP, STAGE_ANEW, "DROP TABLE t_old")
+
+
+@case
+def a_staging_table_from_before_two_swaps_replaces_no_row():
+    at_once = SWAP.replace("COMMIT", "DROP TABLE t_old; COMMIT")
+    restart = "ALTER SEQUENCE t_id_seq RESTART {}".format
+    check_staging(SWAP, "DROP TABLE t_old", restart(5000), add("staging", "first"), at_once, restart(9000), add("t", "second"), at_once)
+
+
+@case
+def a_staged_key_replaces_no_row_if_the_new_table_takes_the_name_after_the_drop():
+    copy = "CREATE TABLE t_new (LIKE t INCLUDING ALL); INSERT INTO t_new SELECT * FROM t"
+    check_staging(copy, "DROP TABLE t", add("staging", "meanwhile"), "ALTER TABLE t_new RENAME TO t")
+
+
+@case
+def a_copy_whose_owner_may_not_write_the_heir_goes_on_alone():
+    with Cluster(*SMALL) as cluster:
+        db = cluster.connect()
+        run(db, "CREATE TABLE t (id SERIAL PRIMARY KEY, v TEXT)", "CREATE ROLE ann LOGIN", "GRANT INSERT ON t TO ann")
+        run(db, "CREATE TABLE b (LIKE t INCLUDING ALL)", "ALTER TABLE b OWNER TO ann", SWAP, "DROP TABLE t_old")
+        said = outcome(cluster.connect(user="ann"), add("b", "hers"))
+        assert said == "INSERT 0 1", f"her insert gave {said}"
+
+
+@case
+def a_staging_table_that_is_restored_before_the_undrop_joins_again():
+    """A-745"""
+    mistake = "TRUNCATE staging; DROP TABLE t"
+    check_staging("ALTER SEQUENCE t_id_seq RESTART 1000", mistake, "RESTORE TABLE staging BEFORE TRUNCATE", "UNDROP TABLE t")
+
+
+@case
+def a_staging_table_that_is_restarted_before_the_undrop_joins_again():
+    check_staging("DROP TABLE t", "TRUNCATE staging RESTART IDENTITY", "UNDROP TABLE t")
 
 
 def check_numbering(definition, *steps):
@@ -84,3 +143,18 @@ def a_second_restore_of_a_backup_gives_other_values_than_the_first():
             with Restored("--from", place) as cluster:
                 given += outcome(cluster.connect(), "INSERT INTO t DEFAULT VALUES RETURNING id")
         assert len(set(given)) == 2 and min(given) >= (1 << 27,), f"the two clusters gave {given}"
+
+
+@case
+def a_table_that_is_undropped_after_a_restore_skips_the_lost_values():
+    """A-744"""
+    insert = "INSERT INTO t DEFAULT VALUES RETURNING id"
+    with Cluster(*SMALL, "--set", "fold.checkpoint_interval=1h") as old:
+        db = old.connect()
+        run(db, "CREATE TABLE t (id SERIAL PRIMARY KEY)", insert, "DROP TABLE t", "CREATE SNAPSHOT s", "UNDROP TABLE t")
+        lost = outcome(db, insert)
+        with restored_in_place(old) as new:
+            db = new.connect()
+            outcome(db, "UNDROP TABLE t")
+            given = outcome(db, insert)
+            assert given > lost, f"a lost transaction had {lost}, and the next gets {given}"

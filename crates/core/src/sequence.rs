@@ -22,6 +22,9 @@ pub struct Sequence {
     /// The column whose sequence [gives the values instead](crate::catalog::Catalog::lender_of), for as long as it has one.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub lender: Option<(TableId, ColumnId)>,
+    /// The [digest](crate::catalog::Table::name_digest) of the name of the table that it was copied from.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub original: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,5 +29,6 @@ pub use self::backup::{Backup, BackupEntry, BackupSource, Home, NewSnapshot, Pru
 pub use self::lost_cluster::LostCluster;
 pub use self::past_catalogs::{PastCatalog, PastCatalogs};
 pub use self::restore_point::RestorePoint;
+pub use self::successor::skipped_values;
 pub use self::table_copy::copy_table;
 pub use self::transfer::ObjectTransfer;

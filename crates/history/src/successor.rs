@@ -6,7 +6,7 @@ use std::sync::Arc;
 use silt_core::catalog::{
     Catalog, Checkpoint, DepartedRows, DepartedTable, HistoryEdit, KeptHistory, LogTime, Role, SnapshotName, Table,
 };
-use silt_core::{Column, Epoch, ObjectName};
+use silt_core::{Column, Epoch, ObjectName, Sequence};
 
 use crate::snapshots::Borrower;
 
@@ -74,8 +74,13 @@ fn with_values_skipped(table: &Table, random: u64) -> Table {
     let mut reserved = table.reserved.clone();
     for sequence in table.schema.columns.iter().filter_map(Column::sequence) {
         let count = reserved.entry(sequence.id).or_default();
-        let share = sequence.values_after(*count) / SKIPPED_ONE_IN;
-        *count = count.saturating_add(share.min(MAX_SKIPPED) + random % share.clamp(1, MAX_SKIPPED_AT_RANDOM));
+        *count = count.saturating_add(skipped_values(sequence, *count, random));
     }
     Table { reserved, ..table.clone() }
+}
+
+/// How many values a restored cluster skips of a sequence that had given `count`.
+pub fn skipped_values(sequence: &Sequence, count: u64, random: u64) -> u64 {
+    let share = sequence.values_after(count) / SKIPPED_ONE_IN;
+    share.min(MAX_SKIPPED) + random % share.clamp(1, MAX_SKIPPED_AT_RANDOM)
 }

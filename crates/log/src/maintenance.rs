@@ -116,6 +116,8 @@ pub enum Maintenance {
     /// `VACUUM FULL` is about to begin on this table.
     NoteErasure(TableId),
     SetBacklogged(BTreeSet<TabletId>),
+    /// The entry at this LSN, of data version 16, truncated the table and left it empty. It does nothing if the table has been written since.
+    NoteLeftEmpty(TableId, Lsn),
 }
 
 /// A change to what is [kept of the past](silt_core::catalog::KeptHistory).
@@ -164,6 +166,8 @@ pub enum HistoryCommand {
     },
     /// Forgets those checkpoints that are closest to others, if there are too many.
     Thin,
+    /// Comes before an upgraded cluster's first checkpoint.
+    NoteUpgrade,
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).

@@ -63,7 +63,8 @@ pub(crate) struct Commit {
     pub is_bounded: bool,
     #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
     pub growth: Growth,
-    /// Whether it corrects what its drops and truncations keep. An entry from before that must be decided as it was then.
+    /// Whether it records its truncations, corrects what they and its drops keep, and appoints heirs to dropped sequences.
+    /// An entry from before that must be decided as it was then.
     #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
     pub keeps_departures: bool,
 }

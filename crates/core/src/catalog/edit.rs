@@ -178,6 +178,8 @@ pub enum Edit {
     Lineage(LineageEdit),
     NoteErasure(TableId),
     SetBacklogged(Arc<BTreeSet<TabletId>>),
+    /// Records that this entry has replaced all of the table's rows.
+    NoteEmptying(TableId),
 }
 
 impl Catalog {
@@ -270,6 +272,7 @@ impl Catalog {
                 }
             }
             Edit::NoteErasure(table) => Arc::make_mut(&mut self.tables[table]).has_erasures = true,
+            Edit::NoteEmptying(table) => Arc::make_mut(&mut self.tables[table]).emptied_at = Some(lsn),
             Edit::Lineage(edit) => self.edit_lineage(edit),
             Edit::Annotate { name, annotations } => {
                 self.annotations.insert(name.clone(), annotations.clone());
@@ -363,6 +366,26 @@ impl Catalog {
             Edit::Pool { name, edit, now } => self.edit_pool(name, edit, *now),
             Edit::AddHeat { recorded, now } => self.heat.add(recorded, *now),
         }
+    }
+
+    /// The edits by which dropped tables follow a schema that is about to be dropped, if that is the end of its renaming. The new name
+    /// then has the same id.
+    pub fn move_departed_from(&self, old: &str) -> Vec<Edit> {
+        let schemas = &self.namespaces.by_name;
+        let Some((new, _)) = schemas.iter().find(|(name, it)| *name != old && it.id == schemas[old].id) else {
+            return Vec::new();
+        };
+        let mut changes = Vec::new();
+        for (key, departed) in &self.history.departed {
+            if let Departure::Dropped(name) = key
+                && name.schema() == old
+                && let new_key = Departure::Dropped(RelationName::new(new, name.name()))
+                && !self.history.departed.contains_key(&new_key)
+            {
+                changes.extend([(key.clone(), None), (new_key, Some(departed.clone()))]);
+            }
+        }
+        changes.into_iter().map(|(key, to)| Edit::History(HistoryEdit::SetDeparted { key, to })).collect()
     }
 
     fn rename(&mut self, renamed: &BTreeMap<RelationName, RelationName>) {

@@ -67,6 +67,9 @@ pub struct KeptHistory {
     /// What `backed_up_to` was at the first offer.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub backed_up_unoffered: Option<UnixMillis>,
+    /// The LSN of the last checkpoint from before data version 17, or zero. An upgraded cluster has none until it has noted that.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub last_old_checkpoint: Option<Lsn>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +131,8 @@ pub enum HistoryEdit {
         checkpoint: Checkpoint,
     },
     Thin,
+    /// Has the last checkpoint from before data version 17.
+    NoteUpgrade(Option<Checkpoint>),
 }
 
 impl Default for KeptHistory {
@@ -143,6 +148,7 @@ impl Default for KeptHistory {
             backed_up_to: UnixMillis::ZERO,
             offered: OrdMap::new(),
             backed_up_unoffered: None,
+            last_old_checkpoint: Some(Lsn::ZERO),
         }
     }
 }
@@ -250,6 +256,7 @@ impl KeptHistory {
             }
             HistoryEdit::Offer { name, checkpoint } => self.offer(name, checkpoint),
             HistoryEdit::Thin => self.thin(),
+            HistoryEdit::NoteUpgrade(last) => self.note_upgrade(last.as_ref()),
             HistoryEdit::NoteVacuum(_) => self.vacuumed_at = lsn,
             HistoryEdit::NoteBackup(taken) => self.backed_up_to = self.backed_up_to.max(*taken),
         }
@@ -304,6 +311,14 @@ impl KeptHistory {
         if let Some(oldest) = namesakes.nth(MAX_OFFERS_OF_A_NAME).or(self.offered.keys().rev().nth(MAX_OFFERS).copied())
         {
             self.offered.remove(&oldest);
+        }
+    }
+
+    /// An older build made no offers, so a backup may have any of its last checkpoints.
+    fn note_upgrade(&mut self, last: Option<&Checkpoint>) {
+        self.last_old_checkpoint = Some(last.map_or(Lsn::ZERO, |last| last.lsn));
+        for checkpoint in self.checkpoints.clone().values().map(|kept| &kept.checkpoint).chain(last) {
+            self.offer("before the upgrade", checkpoint);
         }
     }
 

@@ -176,6 +176,10 @@ pub struct Table {
     /// Whether `VACUUM FULL` has ever begun on it. Its heat then has [no value](HeatMap::forget_erasable_bounds) that a row may have had.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub has_erasures: bool,
+    /// The LSN at which a truncation, a restore or a bulk load last replaced all its rows. Entries from before data version 17 do not
+    /// set it, so it does not matter from which snapshot a node was upgraded.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub emptied_at: Option<Lsn>,
 }
 
 impl Table {
@@ -191,6 +195,7 @@ impl Table {
             family: None,
             lineage: Arc::default(),
             has_erasures: false,
+            emptied_at: None,
         }
     }
 
@@ -218,10 +223,6 @@ impl Table {
 
     pub fn usual_sequence_name(&self, column: &Column) -> String {
         format!("{}_{}_seq", self.name.name(), column.name)
-    }
-
-    pub fn newest_tablet(&self) -> TabletId {
-        *self.tablets.values().max().expect("tablets cover every hash")
     }
 
     pub fn tablet_of(&self, hash: KeyHash) -> TabletId {
@@ -344,11 +345,9 @@ impl Catalog {
         from_first.map(|(name, _)| name).take_while(move |name| name.schema() == schema)
     }
 
-    /// Whether none of a table's tablets comes from those that it had when `newest` was its [newest](Table::newest_tablet). It looks
-    /// the same if every one has been split twice.
-    pub fn was_emptied(&self, table: TableId, newest: TabletId) -> bool {
-        let mut tablets = self.tables.get(&table).into_iter().flat_map(|table| self.tablets_of(table));
-        tablets.all(|tablet| tablet.parent.unwrap_or(tablet.id) > newest)
+    /// Whether a table has been dropped or emptied since it had this [`Table::emptied_at`].
+    pub fn was_emptied(&self, table: TableId, last: Option<Lsn>) -> bool {
+        self.tables.get(&table).is_none_or(|table| table.emptied_at > last)
     }
 
     /// The columns whose sequences have this name. There can be several, as `a.b_c` and `a_b.c` show.

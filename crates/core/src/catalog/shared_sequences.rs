@@ -3,13 +3,19 @@
 //! Such a *borrower* has a sequence of its own too, which lies unused while its *lender* has one. When the lender goes, the
 //! borrower's own skips every value that the lender had reserved. So it goes on from there, and gives no value twice.
 //!
+//! A table that is swapped in for its original is a borrower too, and its staging tables must stay with it when the old one goes. So
+//! a borrower that has the name of another's original is that one's *heir*, and lends to it from then on.
+//!
 //! `UNDROP` makes a table with a new id, so it must join the two again. The lender then skips what its borrowers gave meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::{Catalog, ColumnNumbering, Table, TableLineage};
-use crate::{Column, ColumnDefault, ColumnId, Schema, Sequence, SequenceId, TableId};
+use super::{Catalog, ColumnNumbering, Edit, Table, TableLineage};
+use crate::access::Privileges;
+use crate::{Column, ColumnDefault, ColumnId, KeyHash, Schema, Sequence, SequenceId, TableId};
+
+type BorrowingColumn<'a> = (&'a Table, &'a Column, &'a Sequence);
 
 impl Catalog {
     /// The column whose sequence gives this one's values, unless that is its own.
@@ -35,44 +41,92 @@ impl Catalog {
         all.filter(|(_, it)| it.lender.is_some()).collect()
     }
 
-    /// The new schemas by which a table that is being undropped, and gets this lineage, shares its sequences as it did.
-    pub fn share_again(&self, returned: &Table, lineage: &TableLineage) -> Vec<(TableId, Schema)> {
+    /// The edits by which a table that is being undropped, and gets this lineage, shares its sequences as it did.
+    pub fn share_again(&self, returned: &Table, lineage: &TableLineage) -> Vec<Edit> {
         let mut changed = BTreeMap::new();
         for (column, own) in returned.schema.columns.iter().filter_map(|it| Some((it.id, *it.sequence()?))) {
-            if let Some((lender, lent)) = own.lender
-                && let Some(heir) = self.tables.values().find(|it| it.lineage.dropped_as.contains(&lender))
-            {
-                changed.insert((returned.id, column), Sequence { lender: Some((heir.id, lent)), ..own });
-                continue;
-            }
+            let giver = own.lender.and_then(|lender| self.giver_after(lender));
+            let lender = Some(giver.map_or((returned.id, column), |(table, lent)| (table.id, lent.id)));
             let mut lenders = BTreeSet::from_iter(lineage.dropped_as.iter().map(|&id| Some((id, column))));
-            let mut first = own.first;
-            // A borrower may have become the lender of a newer table meanwhile.
-            for borrower in
-                self.borrowers.iter().filter(|&&id| self.check_not_fed(id, None).is_ok()).map(|id| &self.tables[id])
-            {
-                for (its_column, its) in borrower.schema.columns.iter().filter_map(|it| Some((it.id, it.sequence()?))) {
-                    if lenders.contains(&its.lender) {
-                        first = own.further(first, borrower.next_value(its));
-                        // The new id keeps nodes from reserving more of its own values.
-                        let id = SequenceId(its.id.0.wrapping_add(own.id.0));
-                        let lender = own.lender.or(Some((returned.id, column)));
-                        changed.insert((borrower.id, its_column), Sequence { id, first, lender, ..*its });
-                        lenders.insert(Some((borrower.id, its_column)));
+            let (mut first, mut has_borrowers) = (own.first, false);
+            // A borrower may have become the lender of others meanwhile.
+            let mut found = usize::MAX;
+            while std::mem::replace(&mut found, lenders.len()) != found {
+                for (borrower, its_column, its) in self.borrowing_columns() {
+                    if lenders.contains(&its.lender) && lenders.insert(Some((borrower.id, its_column.id))) {
+                        (first, has_borrowers) = (own.further(first, borrower.next_value(its)), true);
+                        changed.insert((borrower.id, its_column.id), Sequence { lender, ..renewed(its, &own, first) });
                     }
                 }
             }
             let departed = self.history.departed.values().flat_map(|it| it.borrowed.values());
             first =
                 departed.filter(|it| lenders.contains(&it.lender)).fold(first, |first, it| own.further(first, it.next));
-            if first != own.first {
-                changed.entry((returned.id, column)).or_insert(own).first = first;
+            match giver.and_then(|(table, lent)| Some((table, lent.id, lent.sequence()?))) {
+                Some((table, lent, shared)) => {
+                    changed
+                        .extend((lender != own.lender).then_some(((returned.id, column), Sequence { lender, ..own })));
+                    if has_borrowers {
+                        let first = shared.further(first, table.next_value(shared));
+                        changed.insert((table.id, lent), renewed(shared, &own, first));
+                    }
+                }
+                None if first != own.first => drop(changed.insert((returned.id, column), Sequence { first, ..own })),
+                None => {}
             }
         }
         self.set_sequences(changed)
     }
 
-    fn set_sequences(&self, sequences: BTreeMap<(TableId, ColumnId), Sequence>) -> Vec<(TableId, Schema)> {
+    /// The column whose sequence now gives the values of this one, which may have been undropped under another id.
+    fn giver_after(&self, (table, column): (TableId, ColumnId)) -> Option<(&Arc<Table>, &Column)> {
+        let undropped = || self.tables.values().find(|it| it.lineage.dropped_as.contains(&table));
+        let table = self.tables.get(&table).or_else(undropped)?;
+        let column = table.schema.column(column).filter(|it| it.sequence().is_some())?;
+        self.lender_of(column).or(Some((table, column)))
+    }
+
+    /// The columns that name a lender, whether or not that is still there.
+    fn borrowing_columns(&self) -> impl Iterator<Item = BorrowingColumn<'_>> {
+        let tables = self.borrowers.iter().filter(|&&id| self.check_not_fed(id, None).is_ok());
+        let tables = tables.map(|id| &*self.tables[id]);
+        let columns = tables.flat_map(|table| table.schema.columns.iter().map(move |column| (table, column)));
+        columns.filter_map(|(table, column)| Some((table, column, column.sequence().filter(|it| it.lender.is_some())?)))
+    }
+
+    /// The edits by which the borrowers of a lender that has gone stay with their heirs. `before` is the catalog before the commit.
+    pub fn appoint_heirs(&self, before: &Catalog) -> Vec<Edit> {
+        let mut bereft = BTreeMap::<_, Vec<_>>::new();
+        for it in self.borrowing_columns().filter(|(_, column, _)| self.owns_sequence(column)) {
+            bereft.entry(it.2.lender).or_default().push(it);
+        }
+        let is_renamed = |table: &Table| before.tables.get(&table.id).is_some_and(|it| it.name != table.name);
+        let mut changed = BTreeMap::new();
+        for columns in bereft.values() {
+            let was_sharing = before.lender_of(columns[0].1).is_some();
+            if !was_sharing && !columns.iter().any(|(table, ..)| is_renamed(table)) {
+                continue;
+            }
+            for (&(table, column, own), (heir, lent, shared)) in columns.iter().zip(heirs(columns)) {
+                let owner = self.access.relation(&table.name).owner;
+                if heir.id == table.id
+                    || !(was_sharing || is_renamed(heir))
+                    || self.access.check_named(owner, &heir.name, Privileges::INSERT).is_err()
+                {
+                    continue;
+                }
+                changed.insert((table.id, column.id), Sequence { lender: Some((heir.id, lent.id)), ..*own });
+                if !was_sharing {
+                    let renewal = renewed(shared, own, heir.next_value(shared));
+                    let shared = changed.entry((heir.id, lent.id)).or_insert(renewal);
+                    shared.first = shared.further(shared.first, table.next_value(own));
+                }
+            }
+        }
+        self.set_sequences(changed)
+    }
+
+    fn set_sequences(&self, sequences: BTreeMap<(TableId, ColumnId), Sequence>) -> Vec<Edit> {
         let alter = |table: TableId| {
             let mut schema = Schema::clone(&self.tables[&table].schema);
             schema.version = schema.version.next();
@@ -81,7 +135,7 @@ impl Catalog {
                     column.default = ColumnDefault::Sequence(sequence);
                 }
             }
-            (table, schema)
+            Edit::AlterTable { table, name: self.tables[&table].name.clone(), schema: Arc::new(schema) }
         };
         BTreeSet::from_iter(sequences.keys().map(|(table, _)| *table)).into_iter().map(alter).collect()
     }
@@ -128,6 +182,10 @@ impl Catalog {
 }
 
 impl Table {
+    pub fn name_digest(&self) -> u64 {
+        KeyHash::of(format!("{}\0{}", self.name.schema(), self.name.name()).as_bytes()).0
+    }
+
     /// That of the column's own sequence, whether or not it is in use.
     pub fn own_numbering(&self, column: &Column) -> Option<ColumnNumbering> {
         let sequence = column.sequence()?;
@@ -140,6 +198,29 @@ impl Table {
             if sequence.increment > 0 { i128::from(sequence.max) + 1 } else { i128::from(sequence.min) - 1 };
         sequence.value(reserved).map_or(past_the_end, i128::from)
     }
+}
+
+/// The heir of each of one lender's borrowers. It is its own if it has none.
+fn heirs<'a>(columns: &[BorrowingColumn<'a>]) -> impl Iterator<Item = BorrowingColumn<'a>> {
+    let lasting = columns.iter().filter(|(table, ..)| !table.name.is_temporary());
+    let named = BTreeMap::from_iter(lasting.map(|&it| (Some(it.0.name_digest()), it)));
+    let swapped_in = named.iter().find(|(name, it)| **name == it.2.original).map(|(_, &it)| it);
+    columns.iter().map(move |&own| {
+        // Its original may be a copy in turn, and names that were exchanged may lead in a circle.
+        let mut heir = own;
+        for _ in columns {
+            match named.get(&heir.2.original).copied().or(swapped_in) {
+                Some(next) if next.0.id != heir.0.id => heir = next,
+                _ => return heir,
+            }
+        }
+        own
+    })
+}
+
+/// The new id, which is drawn from that of `fresh`, keeps nodes from giving the values that they have reserved.
+fn renewed(old: &Sequence, fresh: &Sequence, first: i128) -> Sequence {
+    Sequence { id: SequenceId(old.id.0.wrapping_add(fresh.id.0)), first, ..*old }
 }
 
 fn sequences_of(table: &Table) -> impl Iterator<Item = &Sequence> {

@@ -85,6 +85,9 @@ async fn checkpoint_if_due(
     if !(is_due || is_urgent || is_pin_costly || is_departed_costly || is_asked || catalog.open_checkpoint.is_some()) {
         return Ok(false);
     }
+    if catalog.history.last_old_checkpoint.is_none() {
+        housekeeping.propose(context, Maintenance::History(HistoryCommand::NoteUpgrade)).await?;
+    }
     if catalog.history.is_crowded() {
         housekeeping.propose(context, Maintenance::History(HistoryCommand::Thin)).await?;
     }

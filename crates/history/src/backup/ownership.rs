@@ -13,10 +13,12 @@
 //! What a cluster has is judged by its history alone: it records each snapshot in its log before the backup commits that.
 
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Checkpoint;
+use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::{Epoch, ObjectName, Result, UnixMillis};
+use silt_delta::checkpoint::Manifest;
 use silt_log::{CheckpointState, epoch_of, read_origin};
 use silt_store::{PutOutcome, Store};
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,30 +26,39 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Backup, BackupEntry, BackupSource, LINEAGE, refusal};
 use crate::snapshots::shown;
 
+const MACHINE_ID: &str = "/sys/class/dmi/id/product_uuid";
 const FORKED: &str = "its latest snapshot has writes that this cluster never had, so it belongs to another copy of the cluster. Give \
                       another place, or --take-over if that copy is gone for good and --keep may drop its snapshots";
 
-/// Where a cluster is, as hashes. It gives no right to add a snapshot. It only tells apart two copies that both have that right.
+/// Where a cluster is, mostly as hashes. It gives no right to add a snapshot. It only tells apart two copies that both have that right.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Home {
     /// An entry from before data version 17 has none.
     store: Option<u64>,
     /// That of `silt up`, if the command was given one.
     folder: Option<u64>,
+    /// When the cluster's folder was made. A copy of its files has another time, even at the same path.
+    birth: Option<UnixMillis>,
+    /// The hardware's or the hypervisor's id for the machine of `folder`. An image of a disk does not carry it along.
+    machine: Option<u64>,
 }
 
 impl Home {
     /// The URL and the endpoint are those that the cluster's nodes use.
     pub fn new(url: &str, endpoint: Option<&str>, folder: Option<&Path>) -> Self {
         let store = format!("{} {url}", endpoint.unwrap_or_default().trim_end_matches('/'));
+        let local_store = Some(Path::new(url.strip_prefix("file://").unwrap_or(url))).filter(|it| it.is_absolute());
+        let birth = local_store.or(folder).and_then(|it| it.metadata().and_then(|it| it.created()).ok());
         Self {
+            birth: birth.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).map(|it| UnixMillis(it.as_millis() as u64)),
+            machine: folder.and_then(|_| std::fs::read(MACHINE_ID).ok()).map(|it| xxh3_64(&it)),
             store: Some(xxh3_64(store.as_bytes())),
             folder: folder.map(|it| xxh3_64(it.as_os_str().as_encoded_bytes())),
         }
     }
 }
 
-fn agree_if_known(one: Option<u64>, other: Option<u64>) -> bool {
+fn agree_if_known<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
     one.zip(other).is_none_or(|(one, other)| one == other)
 }
 
@@ -59,10 +70,17 @@ pub(super) struct Author {
 }
 
 impl Author {
+    /// Whether it wrote data version 16.
+    fn is_old(self) -> bool {
+        self.home.store.is_none()
+    }
+
     fn is(self, other: Self) -> bool {
         self.epoch == other.epoch
             && agree_if_known(self.home.store, other.home.store)
             && agree_if_known(self.home.folder, other.home.folder)
+            && agree_if_known(self.home.birth, other.home.birth)
+            && agree_if_known(self.home.machine, other.home.machine)
     }
 }
 
@@ -110,7 +128,8 @@ impl BackupEntry {
     /// Whether its author may drop this earlier snapshot.
     pub(super) fn owns(&self, number: u64, earlier: &Self) -> bool {
         let has_taken = |(taker, through): (Author, u64)| taker.is(self.author()) && number <= through;
-        earlier.author().is(self.author()) || self.ownership.taken_over.is_some_and(has_taken)
+        let is_in_doubt = earlier.author().is_old() && self.is_of_a_successor();
+        !is_in_doubt && earlier.author().is(self.author()) || self.ownership.taken_over.is_some_and(has_taken)
     }
 }
 
@@ -150,14 +169,20 @@ impl Backup {
                 ownership.taken_over = Some((me, number - 1));
             }
             Some(tip) if tip.is_continued_by(source.store, state).await? => {
-                if !tip.author.is(me) && !tip.is_shut_out_by(source, state).await? {
+                if !tip.is_by(me) && !tip.is_shut_out_by(source, state).await? {
                     ownership.predecessors.push(tip);
                 }
                 // It may have moved back, or its nodes may have several names for their store.
-                let place = ownership.predecessors.iter().position(|it| it.author.is(me));
+                let place = ownership.predecessors.iter().position(|it| !it.author.is_old() && it.author.is(me));
                 ownership.predecessors.truncate(place.unwrap_or(usize::MAX));
             }
-            Some(_) => match ownership.predecessors.iter().position(|it| it.author.is(me)) {
+            Some(tip)
+                if let Some((_, entry)) = latest
+                    && self.may_be_unnoted(entry, catalog).await? =>
+            {
+                ownership.predecessors.push(tip);
+            }
+            Some(_) => match ownership.predecessors.iter().position(|it| it.is_by(me)) {
                 Some(place) if ownership.predecessors[place].is_continued_by(source.store, state).await? => {
                     ownership.predecessors.truncate(place);
                 }
@@ -169,9 +194,26 @@ impl Backup {
             PutOutcome::Won => Ok(ownership),
         }
     }
+
+    /// Whether this snapshot may be the cluster's own, by an older build's command that was interrupted before it could say so.
+    /// A copy from just before it looks the same, so the cluster only follows it.
+    async fn may_be_unnoted(&self, entry: &BackupEntry, catalog: &Catalog) -> Result<bool> {
+        let has_reached = Some(entry.checkpoint.lsn) <= catalog.history.last_old_checkpoint;
+        if !(entry.author().is_old() && entry.epoch() == catalog.epoch && has_reached) {
+            return Ok(false);
+        }
+        let then = Manifest::read(&self.store_of(entry), &entry.checkpoint).await?.state.catalog;
+        Ok(Some(then.history.backed_up_to)
+            == catalog.history.backed_up_unoffered.or(Some(catalog.history.backed_up_to)))
+    }
 }
 
 impl LastSnapshot {
+    /// An old entry does not say where its author was, but that was not in a folder which is younger than the snapshot.
+    fn is_by(&self, author: Author) -> bool {
+        self.author.is(author) && !(self.author.is_old() && author.home.birth > Some(self.at))
+    }
+
     /// Whether the cluster that has this store, and is in this state, is known to have been in the state of the snapshot.
     async fn is_continued_by(
         &self,
@@ -180,7 +222,7 @@ impl LastSnapshot {
     ) -> Result<bool> {
         if catalog.history.remembers(&self.checkpoint) {
             return Ok(true);
-        } else if self.author.home.store.is_some() {
+        } else if !self.author.is_old() {
             return Ok(false);
         }
         // Before data version 17, a cluster recorded only the time of its last backup.

@@ -90,13 +90,7 @@ impl Adoption {
             });
         }
         if let AdoptionKind::Undrop { lineage, .. } = &self.kind {
-            for (table, schema) in catalog.share_again(table, lineage) {
-                edits.push(Edit::AlterTable {
-                    table,
-                    name: catalog.tables[&table].name.clone(),
-                    schema: Arc::new(schema),
-                });
-            }
+            edits.extend(catalog.share_again(table, lineage));
         }
         Ok(edits)
     }

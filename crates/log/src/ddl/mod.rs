@@ -144,7 +144,11 @@ impl Ddl {
         let id = if let Self::CreateTable { alias, .. } = self { *alias } else { catalog.next.table };
         let edits = self.edits(catalog, id, role)?;
         edits.iter().try_for_each(|edit| check_edit(catalog, self.is_from_the_past(), edit))?;
-        edits.iter().for_each(|edit| catalog.apply(Lsn::ZERO, edit));
+        for edit in &edits {
+            let moves =
+                if let Edit::DropNamespace { name } = edit { catalog.move_departed_from(name) } else { Vec::new() };
+            [edit].into_iter().chain(&moves).for_each(|edit| catalog.apply(Lsn::ZERO, edit));
+        }
         Ok(!edits.is_empty())
     }
 

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Object, RoleId};
 use silt_core::catalog::{Catalog, Relation, View};
-use silt_core::{Error, KeyHash, RelationName, Result, SchemaVersion, TableId, TabletId};
+use silt_core::{Error, KeyHash, Lsn, RelationName, Result, SchemaVersion, TableId};
 
 use super::{Alteration, Ddl, NamingDdl, SequenceDdl};
 use crate::{AccessDdl, PUBLIC};
@@ -61,11 +61,11 @@ pub enum Premise {
         object: Object,
         owner: RoleId,
     },
-    /// The table has not been emptied since this was its newest tablet. Since data version 17.
+    /// The table has not been emptied again. Since data version 17.
     Rows {
         name: RelationName,
         table: TableId,
-        newest: TabletId,
+        emptied_at: Option<Lsn>,
     },
 }
 
@@ -130,7 +130,7 @@ impl Premise {
             Self::Role { name, id: Some(id) } => catalog.access.name_of(*id) == Some(name),
             Self::Role { name, id: None } => catalog.access.find(name).is_none(),
             Self::Owner { object, owner } => catalog.access.acl(object).owner == *owner,
-            &Self::Rows { table, newest, .. } => !catalog.was_emptied(table, newest),
+            &Self::Rows { table, emptied_at, .. } => !catalog.was_emptied(table, emptied_at),
         };
         if holds {
             return Ok(());

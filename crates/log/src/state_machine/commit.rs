@@ -4,7 +4,7 @@
 //! Carrying out the plan cannot fail. So a transaction is atomic without any undo. The transactions of one entry are
 //! decided in order, and each sees those before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,17 @@ struct CommitPlan {
     catalog: Arc<Catalog>,
     decisions: Vec<Decision>,
     cost: CommitCost,
+}
+
+impl CommitPlan {
+    /// The tables that remain, and whose rows it replaces.
+    fn emptied_tables(&self) -> BTreeSet<TableId> {
+        let emptied = self.decisions.iter().filter_map(|decision| match decision {
+            Decision::Edit(Edit::TruncateTable { table } | Edit::CommitLoad { table, .. }) => Some(*table),
+            _ => None,
+        });
+        emptied.filter(|table| self.catalog.tables.contains_key(table)).collect()
+    }
 }
 
 /// Why a transaction is not carried out.
@@ -293,7 +304,12 @@ impl StateMachine {
                 }
             }
         }
-        for edit in uncounted.corrections(&plan.catalog) {
+        let mut closing = uncounted.corrections(&plan.catalog);
+        if commit.keeps_departures && commit.ops.iter().any(|op| matches!(op, Op::Ddl(_) | Op::Load(_))) {
+            closing.extend(plan.catalog.appoint_heirs(&self.catalog));
+            closing.extend(plan.emptied_tables().into_iter().map(Edit::NoteEmptying));
+        }
+        for edit in closing {
             Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
             plan.decisions.push(Decision::Edit(edit));
         }

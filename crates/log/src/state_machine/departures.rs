@@ -15,8 +15,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use silt_core::TableId;
 use silt_core::catalog::{Catalog, DepartedTable, Departure, Edit, HistoryEdit};
-use silt_core::{RelationName, TableId};
 
 use super::{Decision, StateMachine};
 use crate::Ddl;
@@ -28,7 +28,7 @@ impl StateMachine {
         let changes = match *edit {
             Edit::TruncateTable { table } => self.after_truncation(draft, table),
             Edit::DropTable { table } => self.after_drop(draft, table),
-            Edit::DropNamespace { ref name } => after_schema_rename(draft, name),
+            Edit::DropNamespace { ref name } => return draft.move_departed_from(name),
             Edit::CommitLoad { load, table } => {
                 let manifest = draft.loads[&load].copy.as_ref().map(|copy| &copy.manifest);
                 let dropped = draft.history.departed.get(&Departure::Dropped(draft.tables[&table].name.clone()));
@@ -117,25 +117,6 @@ impl StateMachine {
         let is_passed_over = draft.has_history(table) && !draft.would_keep(self.lsn, table);
         (is_passed_over && self.catalog.tables.contains_key(&id)).then(|| Arc::new(draft.departing(self.lsn, id)))
     }
-}
-
-/// A rename ends by dropping the old name, while the new one has the same id.
-fn after_schema_rename(draft: &Catalog, old: &str) -> Changes {
-    let schemas = &draft.namespaces.by_name;
-    let Some((new, _)) = schemas.iter().find(|(name, it)| *name != old && it.id == schemas[old].id) else {
-        return Vec::new();
-    };
-    let mut changes = Vec::new();
-    for (key, departed) in &draft.history.departed {
-        if let Departure::Dropped(name) = key
-            && name.schema() == old
-            && let new_key = Departure::Dropped(RelationName::new(new, name.name()))
-            && !draft.history.departed.contains_key(&new_key)
-        {
-            changes.extend([(key.clone(), None), (new_key, Some(departed.clone()))]);
-        }
-    }
-    changes
 }
 
 /// The tables whose truncation by a commit [does not count](StateMachine::is_uncounted), each with the one that it had before. The

@@ -55,6 +55,10 @@ impl StateMachine {
             }
             HistoryCommand::GiveUp { tables, why } => HistoryEdit::GiveUp { tables, why },
             HistoryCommand::Thin => HistoryEdit::Thin,
+            HistoryCommand::NoteUpgrade => {
+                require(self.catalog.history.last_old_checkpoint.is_none(), "the upgrade has been noted")?;
+                HistoryEdit::NoteUpgrade(self.catalog.checkpoint.clone())
+            }
             HistoryCommand::NoteVacuum(table) => HistoryEdit::NoteVacuum(table),
             HistoryCommand::Offer { name } => {
                 let kept = self.catalog.history.kept_by(find(&name)?);

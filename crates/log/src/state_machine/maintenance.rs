@@ -40,6 +40,11 @@ impl StateMachine {
                 self.delta_uses.insert(name, usage);
                 self.delta_uses.retain(|name, _| self.catalog.members.contains_key(name));
             }
+            Maintenance::NoteLeftEmpty(table, at) => {
+                if self.recent.last_write(table) == at {
+                    self.emptied.insert(table, at);
+                }
+            }
             Maintenance::BeginJobs(plans) => {
                 for plan in plans {
                     if let Some(job) = self.job(plan) {
@@ -99,7 +104,7 @@ impl StateMachine {
         let catalog = &*self.catalog;
         Ok(match command {
             Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) | Maintenance::DropTemporarySchemas(_) => None,
-            Maintenance::SaveDeltaUse { .. } | Maintenance::Task(_) => None,
+            Maintenance::SaveDeltaUse { .. } | Maintenance::Task(_) | Maintenance::NoteLeftEmpty(..) => None,
             Maintenance::NoteMarked(checkpoint) => self.marked_edit(checkpoint).map(Edit::History),
             Maintenance::History(command) => Some(Edit::History(self.history_edit(command)?)),
             Maintenance::AnnounceOutput { job, output } => match &open_job(catalog, job)?.output {

@@ -447,8 +447,17 @@ fn no_staging_spans_a_checkpoint_and_only_the_open_checkpoint_is_finished() {
 /// Makes `v` a `SERIAL`, or gives it a new sequence.
 fn number_by(id: u64) -> Ddl {
     let kind = SequenceKind::Serial;
-    let sequence =
-        Sequence { id: SequenceId(id), kind, first: 1, start: 1, increment: 1, min: 1, max: 1000, lender: None };
+    let sequence = Sequence {
+        id: SequenceId(id),
+        kind,
+        first: 1,
+        start: 1,
+        increment: 1,
+        min: 1,
+        max: 1000,
+        lender: None,
+        original: None,
+    };
     alter(Alteration::SetDefault { name: "v".into(), default: ColumnDefault::Sequence(sequence) })
 }
 
@@ -489,6 +498,7 @@ fn an_unused_sequence_is_given_up_only_once() {
             min: 1,
             max: 9,
             lender: None,
+            original: None,
         };
         Ddl::Sequence(crate::SequenceDdl::Create { name: name.into(), sequence, if_not_exists: false })
     };
@@ -510,7 +520,14 @@ fn a_new_key_empties_the_table_that_was_read_and_no_other() {
     assert_eq!(script.ddl(set_key(TableId(9), &["v"])), "40001");
     let before = script.state.lsn();
     assert_eq!(script.ddl(set_key(T, &[])), "ok");
-    assert!(matches!(script.last[..], [Step::Edit(Edit::TruncateTable { .. }), Step::Edit(Edit::AlterTable { .. })]));
+    assert!(matches!(
+        script.last[..],
+        [
+            Step::Edit(Edit::TruncateTable { .. }),
+            Step::Edit(Edit::AlterTable { .. }),
+            Step::Edit(Edit::NoteEmptying(T))
+        ]
+    ));
     assert_eq!(script.read_set(ReadSetKind::Unchanged, before, Some("a")), "all conflicting");
     assert_eq!(script.commit(CommitRequest::of([Op::Write(batch(T, 0, "a"))])), "schema changed");
 

@@ -1,6 +1,7 @@
 //! The table of `silt load --create`: made unless it exists, and dropped again if its load fails.
 
 use anyhow::{Result, ensure};
+use silt_host::Random;
 use tokio_postgres::Client;
 
 use super::connection::{explain, first_column};
@@ -30,6 +31,16 @@ pub async fn create(client: &Client, table: &str, key: &[String], creation: &str
 /// It has rows if someone else has written it, or if a commit that was in doubt took effect.
 pub async fn drop_if_empty(client: &Client, table: &str) -> Result<()> {
     let rows = first_column(client, &format!("BEGIN; LOCK TABLE {table}; SELECT 1 FROM {table} LIMIT 1")).await?;
-    let ending = if rows.is_empty() { format!("DROP TABLE {table}; COMMIT") } else { "ROLLBACK".to_owned() };
+    if !rows.is_empty() {
+        return client.batch_execute("ROLLBACK").await.map_err(explain);
+    }
+    let sql = format!(
+        "SELECT nspname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = {}::regclass",
+        quoted(table, '\'')
+    );
+    let schema = quoted(&first_column(client, &sql).await?.concat(), '"');
+    // Under its own name, it would displace the table that `UNDROP` can bring back.
+    let aside = format!("failed_load_{:016x}", Random::from_os().next_u64());
+    let ending = format!("ALTER TABLE {table} RENAME TO {aside}; DROP TABLE {schema}.{aside}; COMMIT");
     client.batch_execute(&ending).await.map_err(explain)
 }

@@ -186,6 +186,7 @@ impl Original {
                 let next = shared.first + i128::from(used.unwrap_or(0)) * i128::from(shared.increment);
                 sequence.first = if is_identity { sequence.start.into() } else { next };
                 sequence.lender = (!is_identity).then_some((lender.id, lent.id));
+                sequence.original = Some(table.name_digest());
             }
         }
         if self.includes("indexes") {

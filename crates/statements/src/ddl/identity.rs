@@ -56,8 +56,17 @@ pub(super) fn define_sequence(
     let min = min.unwrap_or(if ascends { 1 } else { least });
     let max = max.unwrap_or(if ascends { greatest } else { -1 });
     let start = start.unwrap_or(if ascends { min } else { max });
-    let sequence =
-        Sequence { id: new_id(workspace), kind, first: start.into(), start, increment, min, max, lender: None };
+    let sequence = Sequence {
+        id: new_id(workspace),
+        kind,
+        first: start.into(),
+        start,
+        increment,
+        min,
+        max,
+        lender: None,
+        original: None,
+    };
     if !sequence.suits(ty) {
         return Err(invalid(
             "a sequence needs an increment other than 0, and a start within limits that suit its type",
@@ -77,7 +86,9 @@ pub(crate) fn renumber(workspace: &Workspace, table: &Table, column: &Column, fi
 
 fn renumbering(workspace: &Workspace, column: &Column, first: i128) -> Alteration {
     let old = column.sequence().expect("only a column with a sequence is renumbered");
-    let default = ColumnDefault::Sequence(Sequence { id: new_id(workspace), first, lender: None, ..*old });
+    // A lender that has been dropped finds its borrowers by this, if it is undropped.
+    let lender = old.lender.filter(|_| !workspace.has_lender(column));
+    let default = ColumnDefault::Sequence(Sequence { id: new_id(workspace), first, lender, ..*old });
     Alteration::SetDefault { name: column.name.clone(), default }
 }
 

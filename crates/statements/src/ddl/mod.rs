@@ -12,6 +12,7 @@ mod index;
 mod instants;
 mod naming;
 mod not_null;
+mod old_truncation;
 pub(crate) mod past_table;
 pub(crate) mod past_view;
 mod rekey;
@@ -224,6 +225,9 @@ pub(crate) async fn apply(
     ddl.authorize(&catalog, workspace.role())?;
     if let Ddl::CreateTable { alias, .. } = &mut ddl {
         *alias = workspace.writes().next_alias();
+    }
+    if let Ddl::Truncate { name } | Ddl::DropTable { name, .. } = &ddl {
+        Box::pin(old_truncation::note_if_left_empty(workspace, &catalog, name)).await?;
     }
     let altered = if let Ddl::AlterTable { name, .. } = &ddl { catalog.table_named(name) } else { None };
     let Some(table) = altered else { return workspace.push_ddl(ddl).await };

@@ -17,8 +17,8 @@ use silt_core::{
 };
 use silt_delta::checkpoint::Manifest;
 use silt_fold::load::TableLoader;
-use silt_history::copy_table;
 use silt_history::snapshots::{self, Borrower, HeldSnapshot};
+use silt_history::{copy_table, skipped_values};
 use silt_log::ddl::wrong_kind;
 use silt_log::{Adoption, AdoptionKind, Ddl};
 use silt_sql::TimeZone;
@@ -391,9 +391,14 @@ impl PastStatement<'_> {
             let message = format!("this transaction has dropped or truncated {name}; roll it back to undo that");
             return Err(Error::unsupported(message));
         }
-        let mut catalog = self.now.clone();
+        let (mut catalog, wanted) = (self.now.clone(), self.now.history.departed.get(&key));
         loop {
-            let departed = catalog.history.departed.get(&key).ok_or_else(|| absent.clone())?.clone();
+            // The committed catalog has it under another name if this transaction has renamed its schema.
+            let all = &catalog.history.departed;
+            let is_wanted = |it: &&Arc<DepartedTable>| {
+                wanted.is_some_and(|own| (own.table, own.stand_in) == (it.table, it.stand_in))
+            };
+            let departed = all.values().find(is_wanted).or(all.get(&key)).ok_or_else(|| absent.clone())?.clone();
             if !catalog.access.has_rights_of(self.role, departed.owner) {
                 return Err(denied(format!("must have been owner of relation {name}")));
             } else if departed.is_undropped && !catalog.access.is_superuser(self.role) {
@@ -423,7 +428,12 @@ impl PastStatement<'_> {
             column.sequence_name.take_if(|_| !is_undrop);
             if let Some((&old, then)) = column.sequence().zip(origin.numbering_of(table, column)) {
                 let id = SequenceId(self.loader.context.host.random.next_u64());
-                let first = then.next.clamp(i128::from(old.min) - 1, i128::from(old.max) + 1);
+                let mut first = then.next.clamp(i128::from(old.min) - 1, i128::from(old.max) + 1);
+                // The cluster that this one was restored from may have undropped it too, and given more values.
+                if is_undrop && origin.catalog().epoch != self.now.epoch {
+                    let skipped = skipped_values(&Sequence { first, ..old }, 0, self.now.epoch.0);
+                    first += i128::from(skipped) * i128::from(old.increment);
+                }
                 column.default =
                     ColumnDefault::Sequence(Sequence { id, first, lender: old.lender.filter(|_| is_undrop), ..old });
             }

@@ -251,7 +251,8 @@ pub(super) async fn shared_default(
         FoundSequence::OfColumn(..) => found.in_use()?,
     };
     workspace.rely_on([Premise::definition(&catalog, &lender.name)]);
-    let shared = Sequence { kind: SequenceKind::Serial, lender: Some((lender.id, lent.id)), ..*sequence };
+    let original = Some(lender.name_digest());
+    let shared = Sequence { kind: SequenceKind::Serial, lender: Some((lender.id, lent.id)), original, ..*sequence };
     Ok(Some(ColumnDefault::Sequence(fitted(shared, column)?)))
 }
 

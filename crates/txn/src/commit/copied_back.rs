@@ -26,7 +26,7 @@ pub(super) fn protect(workspace: &mut Workspace) {
                 basis.since > *first_read || basis.repair.read_set_kind() == ReadSetKind::HintsFresh
             })
         {
-            let premise = || Premise::Rows { name: then.name.clone(), table: then.id, newest: then.newest_tablet() };
+            let premise = || Premise::Rows { name: then.name.clone(), table: then.id, emptied_at: then.emptied_at };
             premises.entry(then.id).or_insert_with(premise);
         }
     }

@@ -91,7 +91,7 @@ pub(super) async fn repair(
                     .catalog()
                     .tables
                     .get(&table.id)
-                    .is_none_or(|then| now.catalog().was_emptied(then.id, then.newest_tablet())) =>
+                    .is_none_or(|then| now.catalog().was_emptied(then.id, then.emptied_at)) =>
         {
             return overtaken(workspace, &table);
         }

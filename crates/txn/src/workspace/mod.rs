@@ -162,6 +162,12 @@ impl Workspace {
         self.role
     }
 
+    /// Whether the column takes its values from another's sequence, as it does until a drop of that has committed.
+    pub fn has_lender(&self, column: &Column) -> bool {
+        let mut catalogs = self.view.iter().flat_map(|view| [view.catalog(), &view.snapshot().catalog]);
+        catalogs.any(|catalog| catalog.lender_of(column).is_some())
+    }
+
     /// Borrows at least one value for a column that has a sequence, and at most `wanted`.
     pub async fn borrow_values(&mut self, table: &Table, column: &Column, wanted: u64) -> Result<BorrowedValues> {
         self.refuse_if_assumed()?;

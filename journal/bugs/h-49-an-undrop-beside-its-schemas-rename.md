@@ -1,0 +1,11 @@
+# H-49: `UNDROP` fails in the transaction that renames its schema
+
+**Found by** an independent test of the fix of H-40, by a model, as a lead.
+
+**How it showed.** It said that no such table had been dropped.
+
+**Cause.** Only the commit moved the dropped tables to the new name.
+
+**Fix.** The transaction's own catalog moves them too.
+
+**Tests.** The cases of H-49. The second guards another lead, which was no bug: a repeatable clone has the columns that a repeatable query has.
