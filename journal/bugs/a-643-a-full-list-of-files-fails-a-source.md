@@ -4,6 +4,6 @@
 
 **Cause.** The refusal was `54000`, which a source takes for a transaction that can never fit. A load's own files were not counted when it announced them.
 
-**Fix.** The refusal is `53000`, and those files count. The list is counted once a second, so loads within one second can still pass the budget together.
+**Fix.** The refusal is `53000`, and those files count.
 
 **Test.** The case of A-643, and `rows_are_refused_while_the_list_of_files_is_full` for the code.

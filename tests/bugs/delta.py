@@ -1,6 +1,7 @@
 """The memory and disks of delta nodes (F). Each node has 1 GiB."""
 
 import concurrent.futures
+import contextlib
 import os
 import signal
 import subprocess
@@ -178,6 +179,35 @@ def a_clone_whose_files_do_not_fit_the_list_is_refused():
         happens(lambda: False, 1.5)  # The leader's count of the list may be a second old.
         assert (got := outcome(connection, "CREATE TABLE twin CLONE many")) == "53000", f"the clone gave {got}"
         assert patiently(connection, "INSERT INTO many VALUES (0)") == "INSERT 0 1", "a row is refused"
+
+
+@contextlib.contextmanager
+def many_files(count, budget):
+    """One table takes about 70% of the list."""
+    with Cluster("--query-nodes", 1, "--set", f"fold.max_block_bytes=1,log.file_list_bytes={budget}") as cluster:
+        connection = cluster.connect()
+        connection.execute(f"CREATE TABLE many (k INT PRIMARY KEY); INSERT INTO many SELECT generate_series(1, {count})")
+        assert patiently(connection, "CHECKPOINT") == "CHECKPOINT"
+        happens(lambda: False, 1.5)  # The leader's count of the list may be a second old.
+        yield connection
+
+
+@case
+def a_clone_that_is_announced_in_pieces_is_counted_whole():
+    """A-701"""
+    with many_files(1000, "400kB") as connection:
+        assert (got := outcome(connection, "CREATE TABLE twin CLONE many")) == "53000", f"the clone gave {got}"
+        assert patiently(connection, "INSERT INTO many VALUES (0)") == "INSERT 0 1", "a row is refused"
+
+
+@case
+def a_restore_that_leaves_the_list_as_long_is_accepted():
+    """A-702"""
+    with many_files(250, "100kB") as connection:
+        connection.execute("CREATE SNAPSHOT s")
+        connection.execute("DELETE FROM many WHERE k = 1")
+        got = [outcome(connection, step) for step in ("RESTORE TABLE many AS OF 's'", "SELECT count(*) FROM many")]
+        assert got == ["RESTORE TABLE", [(250,)]], f"the restore and the count gave {got}"
 
 
 @case

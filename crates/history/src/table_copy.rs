@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use silt_core::catalog::{Bitmap, Checkpoint, File, Table, TableCopy, Tablet};
 use silt_core::object::Publisher;
-use silt_core::{Error, Extent, FileId, JobId, ObjectName, PartId, Result};
+use silt_core::{Error, Extent, FileId, JobId, ObjectName, PartId, Result, TableId};
 use silt_delta::checkpoint::{Manifest, SavedChunk, SavedTablet};
 use silt_fence::{Confirmed, LoadFiles};
 use silt_fold::Context;
@@ -39,12 +39,13 @@ pub fn copy_table<'a>(
     checkpoint: &'a Checkpoint,
     manifest: &'a Manifest,
     table: &'a Table,
+    replaces: Option<TableId>,
 ) -> BoxFuture<'a, Result<(OpenLoad, Confirmed<LoadFiles>)>> {
     Box::pin(async move {
         let Context { log, name, store, .. } = &loader.context;
         let tablets = Vec::from_iter(manifest.state.catalog.tablets_of(table));
         let hash_ranges = tablets.iter().map(|tablet| tablet.hashes).collect();
-        let terms = TableCopy { manifest: checkpoint.manifest.clone(), hash_ranges, family: table.family() };
+        let terms = TableCopy { manifest: checkpoint.manifest.clone(), hash_ranges, family: table.family(), replaces };
         let open = log.begin_copy(name.clone(), table.family(), terms).await?;
         open.note_progress(|it| (it.phase, it.tasks) = (LoadPhase::Writing, tablets.len() as u64));
 

@@ -39,6 +39,9 @@ pub struct TableCopy {
     pub hash_ranges: Vec<HashRange>,
     /// The [family](super::Table::family) that the table which adopts it will be of.
     pub family: TableId,
+    /// The table whose files it is to replace, if that exists already.
+    #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
+    pub replaces: Option<TableId>,
 }
 
 /// The terms of a load that bypasses the log. Its commit replaces the table's tablets with new ones that hold its files.

@@ -453,7 +453,8 @@ impl PastStatement<'_> {
     ) -> Result<()> {
         origin.catalog().check_whole(table.id)?;
         let annotations = origin.catalog().annotations.get(&table.name).filter(|_| acl.is_some()).cloned();
-        let (load, files) = copy_table(&self.loader, &origin.checkpoint, &origin.manifest, table).await?;
+        let replaces = self.now.table_named(&name).filter(|_| kind == AdoptionKind::Restore).map(|it| it.id);
+        let (load, files) = copy_table(&self.loader, &origin.checkpoint, &origin.manifest, table, replaces).await?;
         // The name must still mean the table whose columns were compared.
         let catalog = self.workspace.catalog().await?;
         let adopter = catalog.table_named(&name).ok_or_else(|| no_such_relation(&name))?.id;

@@ -125,6 +125,18 @@ impl WriteCost {
     }
 }
 
+/// Rows that are in the log must be folded whatever that adds to the list of files, so it is new rows that are refused.
+pub(super) fn check_file_list(BudgetUse { used, limit }: BudgetUse) -> Result<(), Error> {
+    if used <= limit {
+        return Ok(());
+    }
+    let why = format!(
+        "the cluster has too many files: their list would take {used} bytes, and log.file_list_bytes is {limit}; \
+         drop or truncate tables, or give the log nodes more --memory"
+    );
+    Err(Error::over_budget(why))
+}
+
 impl Pressure {
     /// Whether the log has room for a commit with no rows. It may use the room that heavy writes leave.
     pub fn has_room_without_rows(&self, only_drops: bool) -> bool {
@@ -132,22 +144,8 @@ impl Pressure {
         [self.log_bytes, self.log_entries].iter().all(|budget| budget.fraction_with(0) <= refuse)
     }
 
-    /// Rows that are in the log must be folded whatever that adds to the list of files, so it is new rows that are refused.
-    pub fn check_file_list(&self, more_bytes: u64) -> Result<(), Error> {
-        let BudgetUse { used, limit } = self.file_list;
-        let used = used + more_bytes;
-        if used <= limit {
-            return Ok(());
-        }
-        let why = format!(
-            "the cluster has too many files: their list would take {used} bytes, and log.file_list_bytes is {limit}; \
-             drop or truncate tables, or give the log nodes more --memory"
-        );
-        Err(Error::over_budget(why))
-    }
-
     pub fn admit(&self, tables: &[TableId], write: WriteCost) -> Admission {
-        if let Err(error) = self.check_file_list(0) {
+        if let Err(error) = check_file_list(self.file_list) {
             return Admission::Refuse(error);
         }
         let WriteCost { size_bytes, delta_bytes, unspillable_bytes } = write;

@@ -23,7 +23,9 @@ use silt_host::{ByteBudget, Reservation};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::LeaderContext;
-use super::admission::{Admission, BudgetUse, HEAVY_TABLE_FRACTION, Pressure, SLOW_HEAVY_FROM, WriteCost, WriteQueue};
+use super::admission::{
+    Admission, BudgetUse, HEAVY_TABLE_FRACTION, Pressure, SLOW_HEAVY_FROM, WriteCost, WriteQueue, check_file_list,
+};
 use super::file_list::FileListSize;
 use super::flow_control::WriteWeight;
 use super::lock_queue::{LockQueue, LockTicket, TableKeys};
@@ -94,10 +96,12 @@ impl LeaderContext {
         match command {
             Command::Maintain(Maintenance::BeginCheckpoint) => self.begin_checkpoint(proposal).await,
             Command::Maintain(command) => {
-                if let Maintenance::Load(LoadCommand::Announce { files, .. }) = &command
+                if let Maintenance::Load(LoadCommand::Announce { load, files }) = &command
                     && !in_doubt
                 {
-                    self.pressure().check_file_list(files.iter().map(|file| file.entry_bytes()).sum())?;
+                    let catalog = self.node.applier.applied().state().catalog().clone();
+                    let used = self.leadership.intake.file_list.bytes_with(&catalog, *load, files);
+                    check_file_list(BudgetUse { used, limit: self.node.settings.file_list_bytes })?;
                 }
                 self.note(&command);
                 self.append(proposal).await.map(Proposed::Decided)
