@@ -454,6 +454,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [H-49: `UNDROP` fails in the transaction that renames its schema](bugs/h-49-an-undrop-beside-its-schemas-rename.md)
 - [A-701: A clone of many files passes the budget of their list](bugs/a-701-a-clone-in-pieces.md)
 - [A-702: `RESTORE TABLE` is refused if its table has over half of the list of files](bugs/a-702-a-restore-beside-its-own-files.md)
+- [H-50: A repeatable clone has a column that was replaced after its snapshot](bugs/h-50-a-repeatable-clone-of-a-replaced-column.md)
 - [H-48: Two kinds of copy pass for a backup's author (open)](bugs/h-48-a-copy-passes-for-a-backups-author.md)
 - [A-565: The upgraded cluster is refused after an interrupted backup of `1cfe6aed`](bugs/a-565-an-unnoted-backup-of-the-release.md)
 - [A-640: A snapshot from after a table was mended cannot be restored from](bugs/a-640-a-mended-table-is-saved-as-damaged.md)

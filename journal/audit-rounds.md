@@ -49,9 +49,8 @@ Five leads were then compared with PostgreSQL.
 
 These leads have no case:
 
-- A repeatable clone shows a column that another has replaced since the snapshot. So does a repeatable query, so it is no bug.
 - Four repeatable transactions got `40001` for an unreachable delta node after their first answer.
-- An open `UNDROP` gets `40001` after an unrelated rename of a schema. By reading, that counts as a revocation, and any revocation fails it, since a dropped table's rights cannot be checked again. It stays so. The rename of its own schema is H-49.
+- An open `UNDROP` gets `40001` after an unrelated rename of a schema. By reading, that counts as a revocation, and any revocation fails it, since a dropped table's rights cannot be checked again. It stays so. The rename of its own schema is H-49, and the lead of a repeatable clone is H-50.
 - `silt restore --from`, killed after its copy, asks for `silt up`, where the manual said to run it again. The manual now has both: a second restore could not tell that folder from a cluster that has been written since.
 - Erased values stay in a restore's saved state and a dropped view's saved rollup, apparently until the next sweep. By reading, the sweep does delete both once no kept checkpoint needs them, and its ten minutes are those that the manual gives.
 - A column from Kafka that becomes `TEXT` keeps Debezium's spelling, such as `1.0E7`. That has since become [Y-65](bugs/y-65-a-column-that-becomes-text.md).

@@ -8,4 +8,4 @@
 
 **Fix.** The transaction's own catalog moves them too.
 
-**Tests.** The cases of H-49. The second guards another lead, which was no bug: a repeatable clone has the columns that a repeatable query has.
+**Tests.** The case of H-49.

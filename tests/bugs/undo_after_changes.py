@@ -57,15 +57,16 @@ def a_table_is_undropped_in_the_transaction_that_renames_its_schema():
 
 @case
 def a_repeatable_clone_has_what_a_repeatable_query_has():
+    """H-50"""
     with Cluster(*SMALL) as cluster:
         reader, cloner, other = (cluster.connect() for _ in range(3))
         run(other, "CREATE TABLE t (k INT PRIMARY KEY, v INT)", "INSERT INTO t VALUES (1, 1)")
         run(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1")
         run(cloner, "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TABLE first (k INT)")
         run(other, "ALTER TABLE t DROP v", "ALTER TABLE t ADD v INT DEFAULT 7")
-        run(cloner, "CREATE TABLE c CLONE t", "COMMIT")
+        said = outcome(cloner, "CREATE TABLE c CLONE t; COMMIT")
         read, cloned = outcome(reader, "SELECT * FROM t"), outcome(other, "SELECT * FROM c")
-        assert cloned == read, f"the query gave {read}, and the clone has {cloned}"
+        assert said == "40001" or cloned == read, f"the query gave {read}, and the clone has {cloned}"
 
 
 @case

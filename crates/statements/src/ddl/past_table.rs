@@ -175,7 +175,7 @@ impl PastStatement<'_> {
                 self.check_cloneable(table).await?;
                 let snapshot = self.workspace.snapshot().await?;
                 self.workspace.note_read(table, &snapshot)?;
-                let read_at = snapshot.lsn();
+                let (read_at, seen) = (snapshot.lsn(), snapshot.catalog().tables.get(&table.id).cloned());
                 let snapshot = self.workspace.newer_snapshot().unwrap_or(snapshot);
                 let known_as = snapshot.catalog().tables.get(&table.id).map_or(&table.name, |it| &it.name).clone();
                 drop(snapshot);
@@ -188,7 +188,8 @@ impl PastStatement<'_> {
                 }
                 if self.workspace.repeated_snapshot().is_some()
                     && !self.workspace.is_lone()
-                    && self.loader.context.log.snapshot().await?.last_write(table.id) > read_at
+                    && (seen.is_some_and(|seen| has_replaced_a_column(&named.schema, &seen.schema))
+                        || self.loader.context.log.snapshot().await?.last_write(table.id) > read_at)
                 {
                     let message =
                         format!("{known_as} was written after the transaction's snapshot; nothing was written");
@@ -466,6 +467,11 @@ impl PastStatement<'_> {
         self.workspace.writes_mut().hold_for_adoption(adopter, files, Box::new((load, origin.held)));
         Ok(())
     }
+}
+
+/// Whether a name means one column in the `old` schema, and another in the `new`.
+fn has_replaced_a_column(new: &Schema, old: &Schema) -> bool {
+    old.visible_columns().iter().any(|old| new.column_named(&old.name).is_some_and(|new| new.id != old.id))
 }
 
 /// Whether every row of a table with the `old` schema is a valid one of the `new`, and means the same.
