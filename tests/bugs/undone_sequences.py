@@ -82,6 +82,11 @@ def a_staged_key_replaces_no_row_if_the_new_table_takes_the_name_after_the_drop(
 
 
 @case
+def a_staging_table_that_was_dropped_during_a_swap_joins_the_new_table():
+    check_staging("DROP TABLE staging", SWAP, "DROP TABLE t_old", add("t", "alone"), "UNDROP TABLE staging")
+
+
+@case
 def a_copy_whose_owner_may_not_write_the_heir_goes_on_alone():
     with Cluster(*SMALL) as cluster:
         db = cluster.connect()

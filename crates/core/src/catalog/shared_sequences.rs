@@ -46,15 +46,17 @@ impl Catalog {
         let mut changed = BTreeMap::new();
         for (column, own) in returned.schema.columns.iter().filter_map(|it| Some((it.id, *it.sequence()?))) {
             let giver = own.lender.and_then(|lender| self.giver_after(lender));
+            let heir = self.heir_for(returned, &own).filter(|_| giver.is_none());
+            let giver = giver.or(heir);
             let lender = Some(giver.map_or((returned.id, column), |(table, lent)| (table.id, lent.id)));
             let mut lenders = BTreeSet::from_iter(lineage.dropped_as.iter().map(|&id| Some((id, column))));
-            let (mut first, mut has_borrowers) = (own.first, false);
+            let (mut first, mut were_apart) = (own.first, heir.is_some());
             // A borrower may have become the lender of others meanwhile.
             let mut found = usize::MAX;
             while std::mem::replace(&mut found, lenders.len()) != found {
                 for (borrower, its_column, its) in self.borrowing_columns() {
                     if lenders.contains(&its.lender) && lenders.insert(Some((borrower.id, its_column.id))) {
-                        (first, has_borrowers) = (own.further(first, borrower.next_value(its)), true);
+                        (first, were_apart) = (own.further(first, borrower.next_value(its)), true);
                         changed.insert((borrower.id, its_column.id), Sequence { lender, ..renewed(its, &own, first) });
                     }
                 }
@@ -66,7 +68,7 @@ impl Catalog {
                 Some((table, lent, shared)) => {
                     changed
                         .extend((lender != own.lender).then_some(((returned.id, column), Sequence { lender, ..own })));
-                    if has_borrowers {
+                    if were_apart {
                         let first = shared.further(first, table.next_value(shared));
                         changed.insert((table.id, lent), renewed(shared, &own, first));
                     }
@@ -84,6 +86,19 @@ impl Catalog {
         let table = self.tables.get(&table).or_else(undropped)?;
         let column = table.schema.column(column).filter(|it| it.sequence().is_some())?;
         self.lender_of(column).or(Some((table, column)))
+    }
+
+    /// The heir that a returning borrower would have been given, had it been there when its lender went.
+    fn heir_for(&self, returned: &Table, own: &Sequence) -> Option<(&Arc<Table>, &Column)> {
+        let (heir, lent, _) = self.borrowing_columns().find(|(table, _, its)| {
+            its.lender == own.lender && table.id != returned.id && Some(table.name_digest()) == own.original
+        })?;
+        self.may_borrow(returned, heir).then(|| (&self.tables[&heir.id], lent))
+    }
+
+    fn may_borrow(&self, table: &Table, lender: &Table) -> bool {
+        let owner = self.access.relation(&table.name).owner;
+        self.access.check_named(owner, &lender.name, Privileges::INSERT).is_ok()
     }
 
     /// The columns that name a lender, whether or not that is still there.
@@ -108,11 +123,7 @@ impl Catalog {
                 continue;
             }
             for (&(table, column, own), (heir, lent, shared)) in columns.iter().zip(heirs(columns)) {
-                let owner = self.access.relation(&table.name).owner;
-                if heir.id == table.id
-                    || !(was_sharing || is_renamed(heir))
-                    || self.access.check_named(owner, &heir.name, Privileges::INSERT).is_err()
-                {
+                if heir.id == table.id || !(was_sharing || is_renamed(heir)) || !self.may_borrow(table, heir) {
                     continue;
                 }
                 changed.insert((table.id, column.id), Sequence { lender: Some((heir.id, lent.id)), ..*own });

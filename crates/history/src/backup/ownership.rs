@@ -26,7 +26,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Backup, BackupEntry, BackupSource, LINEAGE, refusal};
 use crate::snapshots::shown;
 
-const MACHINE_ID: &str = "/sys/class/dmi/id/product_uuid";
 const FORKED: &str = "its latest snapshot has writes that this cluster never had, so it belongs to another copy of the cluster. Give \
                       another place, or --take-over if that copy is gone for good and --keep may drop its snapshots";
 
@@ -45,13 +44,13 @@ pub struct Home {
 
 impl Home {
     /// The URL and the endpoint are those that the cluster's nodes use.
-    pub fn new(url: &str, endpoint: Option<&str>, folder: Option<&Path>) -> Self {
+    pub fn new(url: &str, endpoint: Option<&str>, folder: Option<&Path>, machine: Option<&[u8]>) -> Self {
         let store = format!("{} {url}", endpoint.unwrap_or_default().trim_end_matches('/'));
         let local_store = Some(Path::new(url.strip_prefix("file://").unwrap_or(url))).filter(|it| it.is_absolute());
         let birth = local_store.or(folder).and_then(|it| it.metadata().and_then(|it| it.created()).ok());
         Self {
             birth: birth.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).map(|it| UnixMillis(it.as_millis() as u64)),
-            machine: folder.and_then(|_| std::fs::read(MACHINE_ID).ok()).map(|it| xxh3_64(&it)),
+            machine: machine.map(xxh3_64),
             store: Some(xxh3_64(store.as_bytes())),
             folder: folder.map(|it| xxh3_64(it.as_os_str().as_encoded_bytes())),
         }

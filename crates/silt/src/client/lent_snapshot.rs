@@ -18,6 +18,7 @@ use crate::restoring::open_existing;
 
 const LENT: &str = "FOR 10 MINUTES";
 const RENEW_INTERVAL: Duration = Duration::from_secs(30);
+const MACHINE_ID: &str = "/sys/class/dmi/id/product_uuid";
 const LISTING: &str = "SELECT lsn, manifest, store, store_endpoint FROM silt.snapshots";
 
 #[derive(clap::Args)]
@@ -80,7 +81,8 @@ impl ClusterAccess {
         };
         let store = open_existing(&place, &variables).context("cannot reach the cluster's store; give --store")?;
         let folder = self.connection.dir().and_then(|dir| dir.canonicalize().ok());
-        let home = Home::new(row.get(2), row.get(3), folder.as_deref());
+        let machine = folder.as_ref().and_then(|_| std::fs::read(MACHINE_ID).ok());
+        let home = Home::new(row.get(2), row.get(3), folder.as_deref(), machine.as_deref());
         Ok(LentSnapshot { access: self, name, checkpoint: checkpoint_in(row), store, home })
     }
 
