@@ -593,6 +593,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Y-60: A copy of a compacted topic drops the only record of a row](bugs/y-60-repeat-outlives-its-first-record.md)
 - [Y-62: A column that takes the name of its dropped neighbor shows that one's values](bugs/y-62-name-of-a-dropped-neighbor.md)
 - [A-393 to A-397: Kafka mirrors across the upgrade](bugs/a-393-kafka-mirrors-across-the-upgrade.md)
+- [A-760: A Kafka mirror that `1cfe6aed` made stays wrong with no `error`](bugs/a-760-warnings-of-upgraded-kafka-mirrors.md)
 - [Y-57: A snapshot that goes on from its last try empties the table](bugs/y-57-a-resumed-snapshot.md)
 - [Y-58: A column that is added amid a transaction's writes raises a false alarm](bugs/y-58-a-column-amid-a-transaction.md)
 - [A-420 to A-429: gaps and false alarms in a Kafka source's warnings](bugs/a-420-gaps-in-kafka-warnings.md)
@@ -609,7 +610,6 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-723: A compacted topic drops the changes that a crash had lost](bugs/a-723-lost-changes-in-a-compacted-topic.md)
 - [Y-68: The first transaction after a restore loses all but its first change](bugs/y-68-the-first-transaction-after-a-restore.md)
 - [A-725: A snapshot's rows before a crash of Connect hang a table, or let rows go back](bugs/a-725-a-snapshot-before-a-rewind.md)
-- [A-760: A Kafka mirror from before the upgrade stays wrong where a new one tells](bugs/a-760-old-kafka-mirrors-are-not-counted.md)
 - [Y-63: Some repeated snapshots leave deleted rows with no warning](bugs/y-63-repeated-snapshot-goes-uncounted.md)
 - [A-520: An update turns an array of 600 bytes into null](bugs/a-520-array-in-a-crowded-row.md)
 - [A-521: Records with no key double a row](bugs/a-521-records-with-no-key.md)

@@ -33,17 +33,9 @@ def small_cluster():
     return cluster
 
 
-def make_fixture():
-    """Run it with `SILT` naming that release. The column `code` is a number in the first record, and a text in the rest."""
-    with Broker() as broker, small_cluster() as cluster, tarfile.open(FIXTURE, "w:gz") as archive:
-        broker.manage("create_topics", NewTopic(TOPIC, 1, 1, config={"retention.ms": -1, "delete.retention.ms": FIFTY_YEARS_MS}))
-        broker.send(TOPIC, record(1, 1, 1))
-        db = cluster.connect()
-        db.execute(create(broker.address))
-        expect_ids(db, 1)
-        broker.send(TOPIC, *(record(1, lsn, "1") for lsn in range(2, OLD_RECORDS)), record(2, OLD_RECORDS, "2"))
-        expect_ids(db, 1, 2)
-        db.execute("CHECKPOINT")
+def archive_both(broker, cluster, fixture):
+    with tarfile.open(fixture, "w:gz") as archive:
+        cluster.connect().execute("CHECKPOINT")
         cluster.silt("down")
         broker.process.terminate()
         broker.process.wait()
@@ -52,11 +44,24 @@ def make_fixture():
         archive.add(broker.dir / "data", "kafka")
 
 
+def make_fixture():
+    """Run it with `SILT` naming that release. The column `code` is a number in the first record, and a text in the rest."""
+    with Broker() as broker, small_cluster() as cluster:
+        broker.manage("create_topics", NewTopic(TOPIC, 1, 1, config={"retention.ms": -1, "delete.retention.ms": FIFTY_YEARS_MS}))
+        broker.send(TOPIC, record(1, 1, 1))
+        db = cluster.connect()
+        db.execute(create(broker.address))
+        expect_ids(db, 1)
+        broker.send(TOPIC, *(record(1, lsn, "1") for lsn in range(2, OLD_RECORDS)), record(2, OLD_RECORDS, "2"))
+        expect_ids(db, 1, 2)
+        archive_both(broker, cluster, FIXTURE)
+
+
 @contextlib.contextmanager
-def before_the_upgrade():
+def before_the_upgrade(fixture=FIXTURE):
     """The broker runs, and the cluster has yet to start."""
     broker, cluster = Broker(), small_cluster()
-    with tarfile.open(FIXTURE) as archive:
+    with tarfile.open(fixture) as archive:
         archive.extractall(cluster.dir)
     shutil.rmtree(broker.dir / "data")
     shutil.move(f"{cluster.dir}/kafka", broker.dir / "data")

@@ -32,6 +32,7 @@ mod shapes;
 mod stamp;
 mod suspicions;
 mod topics;
+mod upgrade;
 mod values;
 
 pub(crate) use self::rounds::mirror;

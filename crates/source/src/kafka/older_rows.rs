@@ -131,6 +131,15 @@ pub(super) async fn lacks_values(run: &SourceRun, place: usize, column: usize) -
     is_any(search_nulls(run, search.workspace(), &mirror, &table.origin, column, outputs).await?).await
 }
 
+pub(super) async fn has_values(run: &SourceRun, place: usize, column: usize) -> Result<bool> {
+    let table = &run.source.tables[place];
+    let mut search = run.begin().await?;
+    let mirror = table_in(search.workspace(), table.target()).await?;
+    let value = field(&mirror, &table.origin, column)?;
+    let filter = Expr::IsNotNull(value.clone().into());
+    is_any(search_own(run, search.workspace(), &mirror, vec![value], filter).await?).await
+}
+
 /// Says which column has nulls that its database may not have, if any does.
 pub(super) async fn lacking_values(run: &mut SourceRun) -> Result<Option<String>> {
     for (place, table) in run.source.clone().tables.iter().enumerate() {

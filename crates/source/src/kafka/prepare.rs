@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use silt_core::catalog::{MirrorState, OriginTable};
-use silt_core::{ColumnDefault, Result, Schema, UnixMillis, Value};
+use silt_core::{ColumnDefault, Result, Schema, TableId, UnixMillis, Value};
 use silt_log::ddl::SourceEvent;
 
 use super::batches::KafkaRecord;
@@ -13,10 +13,9 @@ use super::cluster::{EARLIEST, KafkaCluster, LATEST};
 use super::partition::PartitionReader;
 use super::position::PartitionPosition;
 use super::repeats::{TakenChanges, TopicFacts};
-use super::shapes::{self, DeclaredColumn, redescribe};
 use super::suspicions::columns::ColumnSuspicions;
 use super::suspicions::snapshots::RowCensus;
-use super::{older_rows, samples};
+use super::{older_rows, samples, shapes, upgrade};
 use crate::rewrite;
 use crate::run::{SourceRun, cannot_follow, table_in};
 
@@ -25,8 +24,6 @@ const MIN_SHARE_BYTES: usize = 32 << 10;
 /// A source keeps one recent key for so many of the bytes that it may gather.
 const BYTES_PER_RECENT_KEY: usize = 40;
 const MIN_RECENT_KEYS: usize = 400;
-/// Compaction may have removed most of their records.
-const SAMPLED_OFFSETS: i64 = 200;
 
 /// What a table has learned from the records that it has taken.
 pub(super) struct TopicMemory {
@@ -34,6 +31,13 @@ pub(super) struct TopicMemory {
     pub columns: ColumnSuspicions,
     pub since_restart: RowCensus,
     pub since_doubt: RowCensus,
+    /// Whether the table is known to have had rows before its source. Of an upgraded one, neither that nor the opposite is known.
+    pub had_rows: bool,
+}
+
+/// It is stored among the offsets, so a new copy is without it.
+fn had_rows_name(table: TableId) -> String {
+    format!("{} had rows", table.0)
 }
 
 pub(super) fn topic_names(run: &SourceRun) -> Vec<String> {
@@ -83,43 +87,6 @@ async fn check_witnesses(cluster: &mut KafkaCluster, table: &OriginTable, reader
     };
     samples::visit(cluster, table, ranges, compare).await?;
     outcome
-}
-
-/// A release before data version 17 did not note which types a user had chosen. The first and last records that it took tell that.
-async fn learn_types(run: &mut SourceRun, cluster: &mut KafkaCluster, readers: &[PartitionReader]) -> Result<()> {
-    let place = readers[0].place;
-    let known = run.source.tables[place].origin.clone();
-    let mut learned = OriginTable::clone(&known);
-    let mut learn = |_, record: &KafkaRecord| {
-        if let Some(declared) = DeclaredColumn::of_record(record) {
-            shapes::note_types(&mut learned, &declared);
-        }
-        ControlFlow::Continue(())
-    };
-    let earliest = cluster.offsets_at(&known.topic.name, EARLIEST).await?;
-    let heads = readers.iter().map(|it| {
-        let first = earliest[&it.number];
-        samples::RecordRange::new(it.number, first..it.taken.next_offset.min(first + SAMPLED_OFFSETS))
-    });
-    samples::visit(cluster, &known, heads.collect(), &mut learn).await?;
-    samples::visit(cluster, &known, samples::tails(readers, SAMPLED_OFFSETS), learn).await?;
-    if learned == *known { Ok(()) } else { redescribe(run, place, |origin| *origin = learned, []).await }
-}
-
-/// Nor did it note when it had read all. But whatever it has not read was written after the records that it has.
-async fn learn_times(
-    cluster: &mut KafkaCluster,
-    table: &OriginTable,
-    readers: &mut [PartitionReader],
-    now: UnixMillis,
-) -> Result<()> {
-    let tails = samples::tails(readers, SAMPLED_OFFSETS);
-    let learn = |at: usize, record: &KafkaRecord| {
-        let whole_at = &mut readers[at].fetched.whole_at;
-        *whole_at = now.min(UnixMillis(record.unix_millis.max(0) as u64)).max(*whole_at);
-        ControlFlow::Continue(())
-    };
-    samples::visit(cluster, table, tails, learn).await
 }
 
 /// Returns a reader for each partition, at its committed position, and what each table has taken.
@@ -180,11 +147,12 @@ pub(super) async fn readers(
         if has_passed_records {
             check_witnesses(cluster, &table.origin, own).await?;
         }
-        if has_passed_records && topic.columns.is_empty() && own.iter().all(|it| it.committed.witness.is_none()) {
-            learn_types(run, cluster, own).await?;
+        let is_upgraded = has_passed_records && own.iter().all(|it| it.committed.witness.is_none());
+        if is_upgraded && topic.columns.is_empty() {
+            upgrade::learn_types(run, cluster, own).await?;
         }
         if has_passed_records && own.iter().any(|it| it.committed.whole_at == UnixMillis(0)) {
-            learn_times(cluster, &table.origin, own, run.now()).await?;
+            upgrade::learn_times(cluster, &table.origin, own, run.now()).await?;
         }
         let recent_keys = (run.node.gathered_bytes() / BYTES_PER_RECENT_KEY / source.tables.len()).max(MIN_RECENT_KEYS);
         let facts = TopicFacts {
@@ -194,12 +162,20 @@ pub(super) async fn readers(
             truncation: topic.truncation,
             recent_keys,
         };
-        taken.push(TopicMemory {
+        let mut memory = TopicMemory {
             taken: TakenChanges::take_from(&mut stored, table.target(), facts),
             columns: ColumnSuspicions::take_from(&mut stored, table.target()),
             since_restart: RowCensus::take_from(&mut stored, table.target(), "restart"),
             since_doubt: RowCensus::take_from(&mut stored, table.target(), "doubt"),
-        });
+            had_rows: stored.remove(&had_rows_name(table.target())).is_some(),
+        };
+        if is_upgraded && !topic.has_all_rows && !memory.had_rows && memory.columns.is_empty() {
+            upgrade::learn_last_records(run, cluster, own, &mut memory.columns, &mut memory.since_restart).await?;
+            // The next record may make the table grow before it is taken, and its new columns would then seem to be former ones.
+            changes.extend(memory.columns.take_uncommitted());
+            changes.extend(memory.since_restart.take_uncommitted());
+        }
+        taken.push(memory);
     }
     // The rest belong to tables that have left the source, or have been replaced.
     changes.extend(stored.into_keys().map(|name| (name, 0)));
@@ -248,6 +224,7 @@ async fn begin_copies(run: &mut SourceRun, cluster: &KafkaCluster) -> Result<()>
         } else if !origin.topic.has_all_rows {
             origin.topic.has_all_rows = !older_rows::has_rows(run, table.mirror).await?;
         }
+        let had_rows = !origin.topic.has_all_rows;
         described.push((place, Arc::new(origin)));
         if table.state == MirrorState::Stale && source.options.shard_column.is_none() {
             let mirror = table_in(transaction.workspace(), table.mirror).await?;
@@ -261,6 +238,7 @@ async fn begin_copies(run: &mut SourceRun, cluster: &KafkaCluster) -> Result<()>
         let prefix = format!("{} ", table.mirror.0);
         let own = stored.iter().filter(|(name, _)| name.starts_with(&prefix));
         transaction.workspace().offsets.extend(own.map(|(name, _)| (name.clone(), 0)));
+        transaction.workspace().offsets.extend(had_rows.then(|| (had_rows_name(table.mirror), 1)));
         in_place.push(place);
     }
     for event in

@@ -12,10 +12,11 @@ impl TopicFollower<'_> {
     /// The reader's next record, a row or a delete, has been written.
     pub(super) fn note_in_censuses(&mut self, index: usize, stamp: &RecordStamp) {
         let reader = &self.readers[index];
-        let FollowedTopic { taken, columns, since_restart, since_doubt, readers, .. } = &mut self.topics[reader.place];
+        let FollowedTopic { taken, columns, since_restart, since_doubt, had_rows, readers, .. } =
+            &mut self.topics[reader.place];
         let readers = &self.readers[readers.clone()];
         let version = &stamp.version;
-        if !self.applier.run.source.tables[reader.place].origin.topic.has_all_rows {
+        if *had_rows {
             // The table may have rows that no snapshot could bring. An incremental one does not tell its end.
             if stamp.ends_snapshot || (version.is_snapshot && !stamp.is_of_one_read) {
                 columns.trust_older_rows();

@@ -79,6 +79,8 @@ struct FollowedTopic {
     since_restart: RowCensus,
     /// From the last doubt about a column.
     since_doubt: RowCensus,
+    /// See [`TopicMemory::had_rows`].
+    had_rows: bool,
     updates_to_check: usize,
     rewinds: TopicRewinds,
     /// Whether its records tell where they stand in their database's log.
@@ -133,6 +135,7 @@ impl<'a> TopicFollower<'a> {
             columns: memory.columns,
             since_restart: memory.since_restart,
             since_doubt: memory.since_doubt,
+            had_rows: memory.had_rows,
             updates_to_check: CHECKED_UPDATES,
             partitions_counted_at: None,
             replay_deadline: None,

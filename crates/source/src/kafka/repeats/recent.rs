@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use silt_core::catalog::ChangeVersion;
 
-use super::{Mark, TRUNCATES, TakenChanges};
-use crate::kafka::stamp::{RecordKind, RecordStamp, precedes};
+use super::{Mark, SNAPSHOTS, TRUNCATES, TakenChanges};
+use crate::kafka::stamp::{RecordKind, RecordStamp, compare_at_best, precedes};
 
 /// The latest change of each key that has had one since the `floors`.
 #[derive(Default)]
@@ -50,8 +50,28 @@ impl TakenChanges {
         self.recent.capacity.div_ceil(self.partitions).max(4) as i64
     }
 
+    /// Which tables have rows in the topic, and which snapshot was the last, if no marks tell that.
+    fn recall_senders(&mut self, tails: &[PartitionTail]) {
+        let stamps = tails.iter().flat_map(|tail| &tail.stamps);
+        let truncations = stamps.clone().filter(|it| it.kind == RecordKind::Truncate);
+        let last_truncation = truncations
+            .map(|it| &it.version)
+            .reduce(|last, it| if compare_at_best(it, last).is_gt() { it } else { last });
+        for stamp in stamps.filter(|it| it.kind == RecordKind::Upsert) {
+            if last_truncation.is_none_or(|truncation| compare_at_best(&stamp.version, truncation).is_gt()) {
+                self.note_rows_of(stamp);
+            }
+            if stamp.version.is_snapshot && stamp.version.log != 0 {
+                self.raise_mark(SNAPSHOTS, &stamp.version);
+            }
+        }
+    }
+
     /// Learns the recent keys anew, from the last records that each partition has passed.
     pub fn recall(&mut self, tails: Vec<PartitionTail>) {
+        if self.lacks_marks {
+            self.recall_senders(&tails);
+        }
         self.recent = RecentKeys { capacity: self.recent.capacity, ..RecentKeys::default() };
         for PartitionTail { partition, is_whole, stamps } in tails {
             let mut seen = BTreeMap::<u32, Mark>::new();

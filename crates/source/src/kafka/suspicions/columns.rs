@@ -28,6 +28,9 @@ const SIGN_BITS: usize = 7;
 const COLUMN_BITS: usize = 21;
 const COLUMNS_PER_NUMBER: usize = 64 / COLUMN_BITS;
 
+/// It stands for the table of the next record, if Kafka had none of the earlier ones at the upgrade.
+const UNKNOWN_TABLE: u32 = 0;
+
 /// One of the database's tables.
 #[derive(Default)]
 struct SendingTable {
@@ -91,6 +94,37 @@ impl ColumnSuspicions {
         self.stored.replace(numbers)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    /// Begins without doubts, from each table's last record and its columns. Rows have values in the `former` columns too.
+    pub fn go_on_from(&mut self, table: &OriginTable, last_records: Vec<(&RecordStamp, Vec<usize>)>, former: &[usize]) {
+        let with_former_columns = || {
+            let mut own = SendingTable::default();
+            own.widen(table.columns.len());
+            former.iter().for_each(|&column| own.signs[column] = sign::SEEN | sign::GONE);
+            own
+        };
+        if last_records.is_empty() {
+            self.tables.insert(UNKNOWN_TABLE, with_former_columns());
+        }
+        for (RecordStamp { table: name, schema, version, .. }, sent) in last_records {
+            let changed_at = if version.is_snapshot { [0; 2] } else { moment(version) };
+            let mut own = SendingTable { schema: *schema, changed_at, ..with_former_columns() };
+            own.take_columns(table, &sent, version);
+            self.tables.insert(*name, own);
+        }
+        self.has_news = true;
+    }
+
+    /// The columns of its first record may have been there all along.
+    fn take_unknown_table(&mut self, sent: &[usize]) -> Option<SendingTable> {
+        let mut own = self.tables.remove(&UNKNOWN_TABLE)?;
+        own.signs.iter_mut().enumerate().filter(|(column, _)| sent.contains(column)).for_each(|(_, signs)| *signs = 0);
+        Some(own)
+    }
+
     /// A record has been written whose schema has these of the table's columns, in this order.
     pub fn note(&mut self, table: &OriginTable, sent: &Arc<[usize]>, stamp: &RecordStamp) {
         let version = &stamp.version;
@@ -102,7 +136,7 @@ impl ColumnSuspicions {
             return;
         }
         self.has_news = true;
-        let mut own = self.tables.remove(&stamp.table).unwrap_or_default();
+        let mut own = self.tables.remove(&stamp.table).or_else(|| self.take_unknown_table(sent)).unwrap_or_default();
         let is_newcomer = own.signs.is_empty() && !self.tables.is_empty();
         self.tables.values_mut().chain([&mut own]).for_each(|it| it.widen(table.columns.len()));
         let former_signs = own.signs.clone();
