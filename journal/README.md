@@ -603,6 +603,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Y-64: A snapshot in the middle of a transaction hangs a Kafka source](bugs/y-64-a-snapshot-amid-a-transaction.md)
 - [Y-65: A column that becomes TEXT keeps Debezium's spelling](bugs/y-65-a-column-that-becomes-text.md)
 - [Y-66: Many changes and a snapshot of some rows end a warning](bugs/y-66-a-busy-table-ends-a-warning.md)
+- [Y-80: A column's warning ends early once Kafka has deleted the record that raised it](bugs/y-80-a-warning-ends-with-its-record.md)
+- [Y-81: A late change that MySQL's `TRUNCATE` waited for stops a Kafka source](bugs/y-81-a-change-that-a-truncate-waited-for.md)
 - [Y-67: A change of key just before a blocking snapshot stops the source](bugs/y-67-a-change-of-key-before-a-snapshot.md)
 - [A-720: An unchanged small array becomes null if it has left its row](bugs/a-720-a-small-array-that-left-its-row.md)
 - [A-721: A column that returns between two snapshots of some rows gets no warning](bugs/a-721-a-column-returns-between-snapshots.md)

@@ -8,7 +8,7 @@
 
 **Fix.** It ends when as many keys have had a record since the doubt as the table has rows. The count is that of A-427.
 
-**Cost.** A scan of the table, and the warning outlasts its snapshot by seconds. Beyond 100,000 records, or if Kafka has deleted some, each record counts as a row, so a busy table's warning can still end early, though [Y-66](y-66-a-busy-table-ends-a-warning.md) narrows that.
+**Cost.** A scan of the table, and the warning outlasts its snapshot by seconds. Beyond 100,000 records, each record counts as a row, so a busy table's warning can still end early, though [Y-66](y-66-a-busy-table-ends-a-warning.md) narrows that.
 So can that of a table which had rows before its source, since no snapshot need bring those.
 
 **Tests.** The cases of Y-61 in `tests/bugs/cases.txt`.

@@ -74,13 +74,16 @@ class Upgraded:
         assert happens(lambda: state(self.db) == ("following", None), 45), f"it is {state(self.db)}"
 
 
+def expire(broker, topic):
+    admin = AdminClient({"bootstrap.servers": broker.address, "log_level": 0})
+    until(lambda: not any(it.exception() for it in admin.delete_records([TopicPartition(topic, 0, OFFSET_END)]).values()))
+
+
 @contextlib.contextmanager
 def upgraded(expired=None):
     with before_the_upgrade(FIXTURE) as (broker, cluster):
         if expired:
-            admin = AdminClient({"bootstrap.servers": broker.address, "log_level": 0})
-            whole = TopicPartition(f"db.public.{expired}", 0, OFFSET_END)
-            until(lambda: not any(it.exception() for it in admin.delete_records([whole]).values()))
+            expire(broker, f"db.public.{expired}")
         with cluster:
             yield Upgraded(broker, cluster.connect())
 

@@ -180,7 +180,8 @@ impl RowCensus {
         if self.other_records == 0 && !(self.is_small() && is_kept) {
             return Ok(Some(self.rows));
         }
-        if !self.can_be_read_back() || !is_kept {
+        // A column stays in doubt for the rows whose records are gone, since a new snapshot ends that.
+        if !self.can_be_read_back() || (!is_kept && columns.is_empty()) {
             return Ok(None);
         }
         let ranges = || readers.iter().map(|it| RecordRange::new(it.number, start(it)..it.taken.next_offset)).collect();
