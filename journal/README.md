@@ -527,6 +527,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-603: A column that shards gain in turn raises a false alarm](bugs/a-603-shards-gain-a-column.md)
 - [A-604: A snapshot of one shard raises a false alarm](bugs/a-604-a-snapshot-of-one-shard.md)
 - [A-700: Kept plans fill a query node](bugs/a-700-kept-plans-fill-a-node.md)
+- [A-800: A resumed copy from MySQL loses rows of a partitioned table](bugs/a-800-the-order-of-partitions.md)
+- [A-801: An interrupted copy starts over if its `ascii` keys have a question mark](bugs/a-801-keys-with-a-question-mark.md)
+- [A-803: One lost mark and one lost file stop every fold](bugs/a-803-one-lost-mark.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

@@ -1,6 +1,6 @@
 # R-6: `rows_copied` counts a copy twice as it ends
 
-**How it showed.** Two cases failed once each, since they read `silt.sources` just after a copy. They were changed to wait. A model that looked for flaky tests found seven more that read it only once, or at every moment.
+**How it showed.** Two cases failed once each, since they read `silt.sources` just after a copy. They were changed to wait. A model that looked for flaky tests found seven more that read it only once, or at every moment. An independent test of sources saw it too, as A-802.
 
 **Cause.** The column added the node's last report to the catalog's count of the copies that have ended. That report still had the same rows until the next one came.
 

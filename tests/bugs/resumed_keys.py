@@ -43,7 +43,7 @@ def uuid(draw):
 TEXT_KEY = "varchar(8)", "int", text, one_of(0), "a", ""
 KEYS = [
     TEXT_KEY,
-    ("char(8)", "varchar(8) COLLATE utf8mb4_bin", text, text, "a, b", "PARTITION BY KEY (a) PARTITIONS 3"),
+    ("char(8)", "varchar(8) COLLATE utf8mb4_bin", text, text, "a, b", ""),
     ("varchar(8) COLLATE utf8mb4_czech_ci", "int", text, one_of(1, 2), "a DESC, b", ""),
     ("varchar(8) CHARACTER SET ascii", "char(8) CHARACTER SET latin1 COLLATE latin1_german2_ci", one_of("'a'", "'B'", "'c'"), text, "a, b", ""),
     ("int", "varchar(8) CHARACTER SET utf8mb3", one_of(-7, 7), text, "a, b DESC", ""),
@@ -57,6 +57,7 @@ KEYS = [
     # Only their first columns give an order.
     ("tinyint", "text", lambda draw: draw.randrange(50), text, "a, b(3)", ""),
     ("tinyint", "float", lambda draw: draw.randrange(50), lambda draw: draw.randrange(99) / 4, "a, b", ""),
+    ("tinyint", "char(8)", lambda draw: draw.randrange(50), text, "a, b", "PARTITION BY KEY (b) PARTITIONS 3"),
 ]
 if not MYSQLD:
     KEYS += [

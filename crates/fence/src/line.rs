@@ -268,8 +268,8 @@ impl Line {
         Ok(renewal)
     }
 
-    /// Puts the head again, and deletes the records before it. That leaves one more record than is needed, so that a lost one is
-    /// harmless.
+    /// Puts the head again, and deletes the records before it. That leaves two, so that a lost one is harmless to a store that is
+    /// otherwise whole.
     pub async fn renew(self, fence: &Fence, head: LineMark, turn: LineTurn<'_>, tidied: &mut Tidied) -> Result<()> {
         let (Fence { store, memory, .. }, epoch, place) = (fence, self.epoch, self.place());
         let renewal = self.put_again(fence, head).await?;

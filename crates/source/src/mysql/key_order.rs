@@ -56,13 +56,18 @@ impl KeyOrder {
             "SELECT column_name, data_type, character_set_name, collation_name FROM information_schema.columns WHERE {is_of}"
         );
         let types: Vec<[String; 4]> = origin.query(&sql).await?;
+        let sql = format!(
+            "SELECT partition_name FROM information_schema.partitions WHERE {is_of} AND partition_name IS NOT NULL LIMIT 1"
+        );
+        let partitions: Vec<[String; 1]> = origin.query(&sql).await?;
         // An index of a column's prefix gives no order.
         let whole = key.iter().take_while(|[_, _, prefix_length]| prefix_length.is_empty());
         let columns = whole.map_while(|[name, direction, _]| {
             let place = table.columns.iter().position(|column| column.name == *name)?;
             let [_, ty, charset, collation] = types.iter().find(|[it, ..]| it == name)?;
             let spelling = KeySpelling::of(&table.columns[place], ty, charset, collation)?;
-            Some(OrderedColumn { place, name: identifier(name), descends: direction == "D", spelling })
+            let is_sure = partitions.is_empty() || spelling.keeps_order_across_partitions();
+            is_sure.then(|| OrderedColumn { place, name: identifier(name), descends: direction == "D", spelling })
         });
         Ok(Self(columns.collect()))
     }
@@ -84,7 +89,7 @@ impl KeyOrder {
     pub fn condition_from(&self, mut row: MysqlPacket) -> Option<String> {
         let values = Vec::from_iter(std::iter::from_fn(|| row.value().ok()));
         let spell = |column: &OrderedColumn| {
-            let literal = column.spelling.literal(values.get(column.place)?.as_ref()?)?;
+            let literal = column.spelling.literal(values.get(column.place)?.as_ref()?, column.descends)?;
             let operand = match column.spelling {
                 KeySpelling::Code => format!("CAST({} AS UNSIGNED)", column.name),
                 _ => column.name.clone(),
@@ -117,8 +122,13 @@ impl KeySpelling {
         })
     }
 
-    /// There is none for a value that may not be the one which the server has.
-    fn literal(&self, value: &Bytes) -> Option<String> {
+    /// MySQL merges partitions by taking a `SET` for a signed number, and may look in only one for texts that compare equal.
+    fn keeps_order_across_partitions(&self) -> bool {
+        matches!(self, Self::Number | Self::Date | Self::Bytes)
+    }
+
+    /// There is none for a value that may come after the one which the server has.
+    fn literal(&self, value: &Bytes, descends: bool) -> Option<String> {
         let plain = |signs: &[u8]| {
             str::from_utf8(value).ok().filter(|_| value.iter().all(|it| it.is_ascii_digit() || signs.contains(it)))
         };
@@ -129,8 +139,8 @@ impl KeySpelling {
             Self::Number | Self::Code => plain(b"-.")?.to_owned(),
             Self::Date => format!("'{}'", plain(b"-.: ").filter(|date| !date.starts_with("0000"))?),
             Self::Bytes => format!("X'{digits}'"),
-            // It stands for any byte that is not ASCII.
-            Self::Text { charset, .. } if charset == "`ascii`" && value.contains(&b'?') => return None,
+            // It stands for any byte that is not ASCII, and each of those is greater.
+            Self::Text { charset, .. } if descends && charset == "`ascii`" && value.contains(&b'?') => return None,
             Self::Text { charset, collation } => {
                 format!("CONVERT(_utf8mb4 X'{digits}' USING {charset}) COLLATE {collation}")
             }
