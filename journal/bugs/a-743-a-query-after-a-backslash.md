@@ -12,3 +12,5 @@ To doubt every backslash would be simpler, but a comment such as `'a user\'s tab
 **Tests.** The cases of A-743. Only a unit test has brackets, open quotes and other encodings.
 
 **Cost.** A `CREATE TABLE` that is not in UTF-8 causes a needless copy if it has `select`, `values` or a second `table` anywhere.
+
+The first fix took a column called `etable` for a number and a keyword, and made a needless copy. An independent test, by a model, found that, and the unit test now has it.

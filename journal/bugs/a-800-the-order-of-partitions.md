@@ -4,7 +4,7 @@
 
 **Cause.** It seems that MySQL merges partitions by taking a `SET` for a signed number, and that texts which compare equal can hash to different partitions. Either way the last key read is no bound of the rest.
 
-**Fix.** In a partitioned table only numbers, dates and bytes give an order. Writing `>=` for `=` in the condition did not help. One table of `resumed_keys.py` had such a key, and now has no partitions. A new one has partitions, and its text second.
+**Fix.** A partitioned table is read in no order. Writing `>=` for `=` in the condition did not help, and trusting only numbers, dates and bytes left [A-804](a-804-partitions-are-sorted.md). So two tables of `resumed_keys.py` no longer have partitions.
 
 **Test.** Its cases in `tests/bugs/last_keys.py`.
 

@@ -22,7 +22,7 @@ Two guesses were wrong:
 - *An index can be read backwards.* MySQL sorted instead, for a range of a `DESC` key. So the order is the index's own, and the case checks that the server sorts nothing.
 
 **What is left.** A key gives no order from its first column that is such a `CHAR`, a float, a `YEAR(2)`, or a prefix as in `PRIMARY KEY (url(200))`. If that is the first of all, the table is still read again.
-For a prefix, `ORDER BY` would make the server sort the whole table, and without it no order is promised. A key that begins with a descending integer has only its ranges. Partitioned tables have [more such columns](a-800-the-order-of-partitions.md).
+For a prefix, `ORDER BY` would make the server sort the whole table, and without it no order is promised. A key that begins with a descending integer has only its ranges. So has [a partitioned table](a-800-the-order-of-partitions.md).
 
 **Cost.** The catalog has one key of each table that is being copied, in a new member of data version 17. A copy that goes on scans up to its place again if the key begins with an `ENUM`, a `SET` or a `BIT`. Speed was not measured.
 

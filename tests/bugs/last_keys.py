@@ -40,6 +40,14 @@ def a_copy_does_not_trust_the_order_of_a_set_across_partitions():
 
 
 @case
+def a_copy_does_not_have_partitions_sorted():
+    """A-804. Only MySQL sorts these, and it fails if a row is large."""
+    table = "CREATE TABLE t (a int, b int, c text, n int, body text, PRIMARY KEY (a, b, c(9))) PARTITION BY HASH (b) PARTITIONS 2"
+    requests = copy_with_cuts(table, [f"1, {b}, 'c'" for b in range(600)], 1)
+    assert not any(b"ORDER BY" in it for it in requests), requests
+
+
+@case
 def a_copy_goes_on_within_a_table_of_ascii_urls():
     """A-801."""
     table = "CREATE TABLE t (a varchar(99) CHARACTER SET ascii PRIMARY KEY, n int, body text)"

@@ -39,31 +39,30 @@ def uuid(draw):
     return f"'{draw.getrandbits(48):012x}{draw.choice('1467')}{draw.getrandbits(12):03x}{draw.choice('08c')}{draw.getrandbits(60):015x}'"
 
 
-# Each has the types of `a` and `b`, their values, the key, and more of the definition.
-TEXT_KEY = "varchar(8)", "int", text, one_of(0), "a", ""
+# Each has the types of `a` and `b`, their values, and the key.
+TEXT_KEY = "varchar(8)", "int", text, one_of(0), "a"
 KEYS = [
     TEXT_KEY,
-    ("char(8)", "varchar(8) COLLATE utf8mb4_bin", text, text, "a, b", ""),
-    ("varchar(8) COLLATE utf8mb4_czech_ci", "int", text, one_of(1, 2), "a DESC, b", ""),
-    ("varchar(8) CHARACTER SET ascii", "char(8) CHARACTER SET latin1 COLLATE latin1_german2_ci", one_of("'a'", "'B'", "'c'"), text, "a, b", ""),
-    ("int", "varchar(8) CHARACTER SET utf8mb3", one_of(-7, 7), text, "a, b DESC", ""),
-    ("int", "int", lambda draw: draw.randint(-9, 9), lambda draw: draw.randrange(999), "a DESC, b DESC", "PARTITION BY HASH (b) PARTITIONS 2"),
-    ("bigint unsigned", "int", lambda draw: 2**64 - draw.randint(1, 2000), one_of(0), "a", ""),
-    ("binary(3)", "varbinary(4)", some_bytes(1), some_bytes(4), "a, b", ""),
-    ("enum('z', '3', 'a')", "decimal(38,20)", one_of(1, 2, 3), lambda draw: f"{draw.randint(-1, 1)}.{draw.randrange(999):020}", "a, b", ""),
-    ("year", "timestamp(3)", one_of(0, 1901, 2155), moment, "a, b", ""),
-    ("date", "int(6) zerofill", one_of("'1000-01-01'", "'2020-02-29'"), lambda draw: draw.randrange(999), "a, b", ""),
-    ("bit(64)", "datetime(3)", one_of(0, 2**63, 2**64 - 1), moment, "a, b", ""),
+    ("char(8)", "varchar(8) COLLATE utf8mb4_bin", text, text, "a, b"),
+    ("varchar(8) COLLATE utf8mb4_czech_ci", "int", text, one_of(1, 2), "a DESC, b"),
+    ("varchar(8) CHARACTER SET ascii", "char(8) CHARACTER SET latin1 COLLATE latin1_german2_ci", one_of("'a'", "'B'", "'c'"), text, "a, b"),
+    ("int", "varchar(8) CHARACTER SET utf8mb3", one_of(-7, 7), text, "a, b DESC"),
+    ("int", "int", lambda draw: draw.randint(-9, 9), lambda draw: draw.randrange(999), "a DESC, b DESC"),
+    ("bigint unsigned", "int", lambda draw: 2**64 - draw.randint(1, 2000), one_of(0), "a"),
+    ("binary(3)", "varbinary(4)", some_bytes(1), some_bytes(4), "a, b"),
+    ("enum('z', '3', 'a')", "decimal(38,20)", one_of(1, 2, 3), lambda draw: f"{draw.randint(-1, 1)}.{draw.randrange(999):020}", "a, b"),
+    ("year", "timestamp(3)", one_of(0, 1901, 2155), moment, "a, b"),
+    ("date", "int(6) zerofill", one_of("'1000-01-01'", "'2020-02-29'"), lambda draw: draw.randrange(999), "a, b"),
+    ("bit(64)", "datetime(3)", one_of(0, 2**63, 2**64 - 1), moment, "a, b"),
     # Only their first columns give an order.
-    ("tinyint", "text", lambda draw: draw.randrange(50), text, "a, b(3)", ""),
-    ("tinyint", "float", lambda draw: draw.randrange(50), lambda draw: draw.randrange(99) / 4, "a, b", ""),
-    ("tinyint", "char(8)", lambda draw: draw.randrange(50), text, "a, b", "PARTITION BY KEY (b) PARTITIONS 3"),
+    ("tinyint", "text", lambda draw: draw.randrange(50), text, "a, b(3)"),
+    ("tinyint", "float", lambda draw: draw.randrange(50), lambda draw: draw.randrange(99) / 4, "a, b"),
 ]
 if not MYSQLD:
     KEYS += [
-        ("uuid", "int", uuid, one_of(0), "a", ""),
-        ("inet4", "inet6", one_of("'9.0.0.1'", "'10.0.0.1'"), lambda draw: f"'{draw.getrandbits(16):x}::1'", "a, b", ""),
-        ("tinyint", "char(8) COLLATE utf8mb4_nopad_bin", lambda draw: draw.randrange(50), text, "a, b", ""),
+        ("uuid", "int", uuid, one_of(0), "a"),
+        ("inet4", "inet6", one_of("'9.0.0.1'", "'10.0.0.1'"), lambda draw: f"'{draw.getrandbits(16):x}::1'", "a, b"),
+        ("tinyint", "char(8) COLLATE utf8mb4_nopad_bin", lambda draw: draw.randrange(50), text, "a, b"),
     ]
 
 
@@ -74,9 +73,9 @@ def play(seed):
     with Mysql("--performance-schema=ON") as origin, Cutter(PORT) as cutter, Cluster(*settings) as cluster:
         client = cluster.connect()
         keys = dict(enumerate([TEXT_KEY, *KEYS]))
-        for at, (first, second, a, b, key, more) in keys.items():
+        for at, (first, second, a, b, key) in keys.items():
             values = ", ".join(f"({a(draw)}, {b(draw)}, {n}, repeat('x', 1000))" for n in range(3 * ROWS))
-            origin.ask(f"""SET sql_mode = ''; CREATE TABLE t{at} (a {first} NOT NULL, b {second} NOT NULL, n int, body text, PRIMARY KEY ({key})) {more};
+            origin.ask(f"""SET sql_mode = ''; CREATE TABLE t{at} (a {first} NOT NULL, b {second} NOT NULL, n int, body text, PRIMARY KEY ({key}));
                 INSERT IGNORE INTO t{at} VALUES {values}; SET @extra = (SELECT n FROM t{at} ORDER BY n LIMIT 1 OFFSET {ROWS});
                 DELETE FROM t{at} WHERE n >= @extra; ANALYZE TABLE t{at}""")
         tries = dict.fromkeys(keys, 0)

@@ -45,7 +45,7 @@ impl<K: Kept, V> Weighter<K, Weighed<V>> for EntryWeighter {
     }
 }
 
-impl<K: Kept + Eq + Hash, V: Kept + Clone> KeptPlans<K, V> {
+impl<K: Kept + Clone + Eq + Hash, V: Kept + Clone> KeptPlans<K, V> {
     pub fn new(entries: usize, bytes: u64) -> Self {
         let mut options = OptionsBuilder::new();
         options.shards(SHARDS).estimated_items_capacity(entries).weight_capacity(bytes);
@@ -56,16 +56,15 @@ impl<K: Kept + Eq + Hash, V: Kept + Clone> KeptPlans<K, V> {
 
     pub fn get(&self, key: &K) -> Option<V> {
         let Weighed { value, bytes } = self.0.get(key)?;
-        if value.held_bytes() > bytes
-            && let Some((key, grown)) = self.0.remove(key)
-        {
-            self.insert(key, grown.value);
+        let present_bytes = value.held_bytes();
+        if present_bytes > bytes {
+            // This fails only if it has just been evicted.
+            self.0.replace(key.clone(), Weighed { value: value.clone(), bytes: present_bytes }, true).ok();
         }
         Some(value)
     }
 
     pub fn insert(&self, key: K, value: V) {
-        self.0.remove(&key);
         self.0.insert(key, Weighed { bytes: value.held_bytes(), value });
     }
 }
@@ -106,5 +105,24 @@ mod tests {
             assert!(kept().count() as u64 * bytes <= 1 << 20);
             assert_eq!(kept().count() == 0, bytes > 1 << 20);
         }
+    }
+
+    #[test]
+    fn keys_that_keep_coming_displace_those_that_no_longer_do() {
+        let cache = KeptPlans::new(512, 1 << 20);
+        let is_found = |key: u32| {
+            let is_found = cache.get(&key).is_some();
+            if !is_found {
+                cache.insert(key, 0_u32);
+            }
+            is_found
+        };
+        for key in 0..700 {
+            for _ in 0..3 {
+                is_found(key);
+            }
+        }
+        let found = Vec::from_iter((0..8).map(|_| (1000..1060).filter(|&key| is_found(key)).count()));
+        assert_eq!(found.last(), Some(&60), "{found:?}");
     }
 }

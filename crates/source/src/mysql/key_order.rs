@@ -48,6 +48,14 @@ impl KeyOrder {
     pub async fn read(origin: &mut MysqlConnection, table: &OriginTable) -> Result<Self> {
         let is_of = is_of(table);
         let sql = format!(
+            "SELECT partition_name FROM information_schema.partitions WHERE {is_of} AND partition_name IS NOT NULL LIMIT 1"
+        );
+        let partitions: Vec<[String; 1]> = origin.query(&sql).await?;
+        // MySQL may sort their rows, merge them in another order than it compares them, or look in too few of them.
+        if !partitions.is_empty() {
+            return Ok(Self::default());
+        }
+        let sql = format!(
             "SELECT column_name, collation, sub_part FROM information_schema.statistics
             WHERE {is_of} AND index_name = 'PRIMARY' ORDER BY seq_in_index"
         );
@@ -56,18 +64,13 @@ impl KeyOrder {
             "SELECT column_name, data_type, character_set_name, collation_name FROM information_schema.columns WHERE {is_of}"
         );
         let types: Vec<[String; 4]> = origin.query(&sql).await?;
-        let sql = format!(
-            "SELECT partition_name FROM information_schema.partitions WHERE {is_of} AND partition_name IS NOT NULL LIMIT 1"
-        );
-        let partitions: Vec<[String; 1]> = origin.query(&sql).await?;
         // An index of a column's prefix gives no order.
         let whole = key.iter().take_while(|[_, _, prefix_length]| prefix_length.is_empty());
         let columns = whole.map_while(|[name, direction, _]| {
             let place = table.columns.iter().position(|column| column.name == *name)?;
             let [_, ty, charset, collation] = types.iter().find(|[it, ..]| it == name)?;
             let spelling = KeySpelling::of(&table.columns[place], ty, charset, collation)?;
-            let is_sure = partitions.is_empty() || spelling.keeps_order_across_partitions();
-            is_sure.then(|| OrderedColumn { place, name: identifier(name), descends: direction == "D", spelling })
+            Some(OrderedColumn { place, name: identifier(name), descends: direction == "D", spelling })
         });
         Ok(Self(columns.collect()))
     }
@@ -120,11 +123,6 @@ impl KeySpelling {
             (_, SmallInt | Int | BigInt | Numeric { .. } | AnyNumeric) => Self::Number,
             _ => return None,
         })
-    }
-
-    /// MySQL merges partitions by taking a `SET` for a signed number, and may look in only one for texts that compare equal.
-    fn keeps_order_across_partitions(&self) -> bool {
-        matches!(self, Self::Number | Self::Date | Self::Bytes)
     }
 
     /// There is none for a value that may come after the one which the server has.

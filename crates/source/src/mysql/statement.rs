@@ -75,9 +75,14 @@ fn fills_a_table(mut keywords: Keywords<'_>) -> bool {
     (0..words.len()).any(|at| match words[at..] {
         // These are the bounds of partitions.
         ["values", "less", "than", ..] | ["values", "in", ..] => false,
-        // A number such as `1.0` or `1e0` needs no space after it.
-        _ => QUERIES.contains(&words[at].trim_start_matches(|letter: char| letter.is_ascii_digit() || letter == 'e')),
+        _ => QUERIES.contains(&after_number(words[at])),
     })
+}
+
+/// A number such as `1.0` or `1.e0` needs no space after it.
+fn after_number(word: &str) -> &str {
+    let rest = word.trim_start_matches(|letter: char| letter.is_ascii_digit() || letter == 'e');
+    if word[..word.len() - rest.len()].ends_with('e') { word } else { rest }
 }
 
 /// The words that are outside comments and quotes.
@@ -190,6 +195,8 @@ mod tests {
             ("create table u (k int comment 'c:\\') select f()", Other),
             ("create table u (k int) auto_increment=1.0select f()", Other),
             ("create table u\u{fffd}select f()", Other),
+            ("create table u (k int) auto_increment=1.e0select f()", Other),
+            ("create table u (etable int, evalues int)", Ddl),
             ("create view v as select 1", Ddl),
             ("rollback to `a`", RollbackToSavepoint),
         ] {

@@ -27,7 +27,7 @@ use crate::planner::{WantedResult, query_of};
 const MOST_TEXT_BYTES: usize = 8 << 10;
 
 /// All that the plan of a query with no parameters depends on, but for the catalog.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct QueryText {
     sql: String,
     zone: String,
