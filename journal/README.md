@@ -617,6 +617,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-723: A compacted topic drops the changes that a crash had lost](bugs/a-723-lost-changes-in-a-compacted-topic.md)
 - [Y-68: The first transaction after a restore loses all but its first change](bugs/y-68-the-first-transaction-after-a-restore.md)
 - [A-725: A snapshot's rows before a crash of Connect hang a table, or let rows go back](bugs/a-725-a-snapshot-before-a-rewind.md)
+- [A-820: Two connectors of one prefix stop a source as if its database had been restored](bugs/a-820-two-connectors-of-one-name.md)
+- [A-821: A rough interval is written in silence to a column that was text](bugs/a-821-a-rough-interval-in-a-text.md)
+- [A-822: A true null in place of 20 enums stops the source](bugs/a-822-a-small-array-of-enums-becomes-null.md)
 - [Y-63: Some repeated snapshots leave deleted rows with no warning](bugs/y-63-repeated-snapshot-goes-uncounted.md)
 - [A-520: An update turns an array of 600 bytes into null](bugs/a-520-array-in-a-crowded-row.md)
 - [A-521: Records with no key double a row](bugs/a-521-records-with-no-key.md)

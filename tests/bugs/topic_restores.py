@@ -58,6 +58,50 @@ def a_restore_that_only_another_topic_shows_stops_the_source_once_control():
         assert not happens(lambda: state(it.client)[1], 2), state(it.client)
 
 
+def of_run(run, record):
+    return record | {"headers": {"__debezium.context.runId": run}}
+
+
+def two_runs(broker, cluster, *runs):
+    """The runs are those of two changes to each table, in turn. Then one of `t` is behind, and later."""
+    it = Followed(broker, cluster)
+    broker.create("u")
+    it.client.execute("CREATE TABLE u (id int PRIMARY KEY)")
+    it.alter("ADD TOPIC 'u'")
+    for second, (run, at, table) in enumerate(zip(runs, (1, 2, 3, 9), "tutu"), 1):
+        broker.send(TOPIC if table == "t" else "u", of_run(run, change(at, 0, second)))
+        until(lambda table=table, at=at: outcome(it.client, f"SELECT id FROM {table} WHERE id = {at}") == [(at,)])
+    it.alter("RESUME")
+    broker.send(TOPIC, of_run("last", change(5, 0, 60)))
+    return it
+
+
+@case
+def connectors_of_one_name_are_remembered_across_restarts():
+    """A-820"""
+    with Broker() as broker, Cluster() as cluster:
+        two_runs(broker, cluster, *"abab").expect((1, None), (3, None), (5, None))
+
+
+@case
+def connectors_of_one_name_are_remembered_across_restarts_control():
+    """One connector has started again, which hides no restore."""
+    with Broker() as broker, Cluster() as cluster:
+        expect_failure(two_runs(broker, cluster, *"aabb").client, "gone back")
+
+
+@case
+def connectors_of_one_name_stop_no_source_before_they_have_taken_turns():
+    """A-820"""
+    with Broker() as broker, Cluster() as cluster:
+        it = with_another_topic(broker, cluster)
+        broker.send("u", of_run("one", change(6, 0, 6)))
+        until(lambda: outcome(it.client, "SELECT count(*) FROM u") == [(2,)])
+        broker.send(TOPIC, of_run("other", change(3, 0, 60)))
+        until(lambda: state(it.client)[1] or outcome(it.client, "SELECT count(*) FROM t") == [(2,)])
+        assert not state(it.client)[1], state(it.client)
+
+
 @case
 def the_first_transaction_on_a_server_with_lower_positions_is_taken_whole():
     """Y-68"""

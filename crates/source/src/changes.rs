@@ -10,7 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use silt_core::catalog::{OriginTable, Table};
 use silt_core::change::Batch;
-use silt_core::{ColumnType, Datum, Error, Result, row};
+use silt_core::{Class, ColumnType, Datum, Error, Result, row};
+use silt_part::vector::composite::decode_items;
 use silt_sql::types::{TimeZone, input};
 use silt_txn::checks;
 use silt_txn::overlay::RowsByKey;
@@ -142,8 +143,8 @@ impl SentChange {
 const NEVER_LARGE_BYTES: usize = 100;
 /// Where Debezium usually has a stand-in, a null is doubted only after a value that would take half of such a row.
 const SURELY_LARGE_BYTES: usize = 1000;
-/// An array of enums is known to have none, so a tenth of the row is enough.
-const LARGE_ENUMS_BYTES: usize = 200;
+/// An array of enums is known to have none, so a tenth of the row is enough. A label takes four bytes there, whatever its text.
+const MANY_LABELS: usize = 50;
 /// Either is also doubted if it would take most of the row, with those values that PostgreSQL need not have moved out first.
 const CROWDED_ROW_BYTES: usize = 1500;
 
@@ -206,11 +207,11 @@ impl MirrorChanges {
         ))
     }
 
-    /// `old_row` has the bytes of each value that the row had.
+    /// `labels` counts the old value's items if they are enums. `old_row` has the bytes of each value that the row had.
     fn check_truly_null(
         &self,
         column: usize,
-        is_of_enums: bool,
+        labels: Option<usize>,
         old_value: &[u8],
         old_row: impl Iterator<Item = usize>,
     ) -> Result<()> {
@@ -218,7 +219,8 @@ impl MirrorChanges {
         let kept_bytes: usize =
             old_row.map(|bytes| if bytes <= 2 * old_value.len() { bytes } else { old_value.len() }).sum();
         let is_likely_null = usually_has_stand_in(self.origin.columns[column].held_as)
-            && old_value.len() <= if is_of_enums { LARGE_ENUMS_BYTES } else { SURELY_LARGE_BYTES }
+            && old_value.len() <= SURELY_LARGE_BYTES
+            && labels.is_none_or(|labels| labels <= MANY_LABELS)
             && kept_bytes <= CROWDED_ROW_BYTES;
         if is_likely_null || old_value.len() <= NEVER_LARGE_BYTES {
             return Ok(());
@@ -267,7 +269,9 @@ impl MirrorChanges {
                             Datum::Bytes(bytes) => bytes.len(),
                             _ => size_of::<u64>(),
                         };
-                        self.check_truly_null(column, *is_of_enums, old_value, stored.iter().map(bytes))?;
+                        let labels = is_of_enums
+                            .then(|| decode_items(Class::Bytes, old_value, &mut Vec::new()).unwrap_or(usize::MAX));
+                        self.check_truly_null(column, labels, old_value, stored.iter().map(bytes))?;
                     }
                 }
             }
@@ -306,9 +310,13 @@ impl MirrorChanges {
                             *new = old
                         }
                         (&SentValue::NullOrUnchanged { is_of_enums }, SentValue::Text(old_value)) => {
+                            let count = || {
+                                input::array_items(&String::from_utf8_lossy(&old_value))
+                                    .map_or(usize::MAX, |it| it.len())
+                            };
                             self.check_truly_null(
                                 column,
-                                is_of_enums,
+                                is_of_enums.then(count),
                                 &old_value,
                                 replaced.values.iter().map(SentValue::text_bytes),
                             )?;

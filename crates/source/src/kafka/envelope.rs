@@ -297,7 +297,7 @@ impl TopicReader {
                     values[column] = SpelledValue::Other(SentValue::Unchanged)
                 }
                 (Some(column), _)
-                    if spellings[column] == SentSpelling::Duration
+                    if *spellings[column].before_cast() == SentSpelling::Duration
                         && version.is_some_and(is_postgres)
                         && is_rough_interval(json) =>
                 {

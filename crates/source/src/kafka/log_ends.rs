@@ -10,8 +10,11 @@
 //!
 //! Partitions are read at their own pace, so a lower position alone says nothing. Nor does it in MySQL, where a change has the time
 //! at which its statement began.
+//!
+//! A position is the last commit that its own connector has seen. Connectors with one name pass for one log, so nothing is compared once
+//! two runs of Connect have been seen to write it at the same time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use silt_core::catalog::ChangeVersion;
 
@@ -20,16 +23,42 @@ use super::stamp::{RecordStamp, is_postgres, precedes};
 /// A commit takes its time just before its position, so the two orders may differ by so much.
 const COMMIT_MICROS: u64 = 1_000_000;
 
+const MAX_TASK_RUNS: usize = 16;
+
+/// When one start of a connector is known to have sent records.
+struct TaskRun {
+    id: u64,
+    first_micros: u64,
+    last_micros: u64,
+}
+
 pub(super) struct LogEnds {
     /// By log, the change with the highest position.
     furthest: BTreeMap<u32, ChangeVersion>,
     /// The source has already stopped for the changes from before this.
     last_reset_micros: u64,
+    /// By log, the latest first.
+    task_runs: BTreeMap<u32, VecDeque<TaskRun>>,
+    pub has_namesakes: bool,
 }
 
 impl LogEnds {
-    pub fn new(last_reset_micros: u64) -> Self {
-        Self { furthest: BTreeMap::new(), last_reset_micros }
+    pub fn new(last_reset_micros: u64, has_namesakes: bool) -> Self {
+        Self { furthest: BTreeMap::new(), last_reset_micros, task_runs: BTreeMap::new(), has_namesakes }
+    }
+
+    /// Comes before the record is judged.
+    pub fn note_task_run(&mut self, id: Option<u64>, change: &ChangeVersion) {
+        let Some(id) = id.filter(|_| is_postgres(change)) else { return };
+        let (runs, micros) = (self.task_runs.entry(change.log).or_default(), change.sent_at_micros);
+        let Some(own) = runs.iter_mut().find(|run| run.id == id) else {
+            runs.truncate(MAX_TASK_RUNS - 1);
+            return runs.push_front(TaskRun { id, first_micros: micros, last_micros: micros });
+        };
+        let (first_micros, last_micros) = (own.first_micros.min(micros), own.last_micros.max(micros));
+        *own = TaskRun { id, first_micros, last_micros };
+        self.has_namesakes |=
+            runs.iter().any(|run| run.id != id && run.first_micros < last_micros && first_micros < run.last_micros);
     }
 
     pub fn note(&mut self, change: &ChangeVersion) {
@@ -43,7 +72,7 @@ impl LogEnds {
 
     pub fn has_gone_back(&self, RecordStamp { version, is_understated, .. }: &RecordStamp) -> bool {
         self.furthest.get(&version.log).is_some_and(|furthest| {
-            !(version.is_snapshot || *is_understated)
+            !(self.has_namesakes || version.is_snapshot || *is_understated)
                 && version.position.max(version.step) < furthest.position
                 && version.changed_at_micros > furthest.changed_at_micros.saturating_add(COMMIT_MICROS)
                 && version.sent_at_micros > furthest.sent_at_micros

@@ -145,6 +145,10 @@ impl SentSpelling {
         if matches!(column.held_as, ColumnType::Array(_)) { Self::Array(item.into()) } else { item }
     }
 
+    pub fn before_cast(&self) -> &Self {
+        if let Self::Cast { sent, .. } = self { sent } else { self }
+    }
+
     /// Appends the text of a value that is not null.
     pub fn write(&self, json: &str, out: &mut Vec<u8>) -> Result<()> {
         match (self, json.as_bytes()[0]) {
@@ -354,7 +358,7 @@ pub(super) fn may_lack_stand_in(ty: ColumnType, spelling: &SentSpelling) -> bool
 
 /// An array of enums is held as one of texts, which has a stand-in. Only its schema tells that it has none.
 pub(super) fn is_array_of_enums(spelling: &SentSpelling) -> bool {
-    matches!(spelling, SentSpelling::Array(item) if **item == SentSpelling::Label)
+    matches!(spelling.before_cast(), SentSpelling::Array(item) if **item == SentSpelling::Label)
 }
 
 /// Whether Debezium may have made this value up, for a column of an old row that PostgreSQL did not send.

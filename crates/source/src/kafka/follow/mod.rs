@@ -124,7 +124,8 @@ impl<'a> TopicFollower<'a> {
         changes_per_commit: Option<usize>,
     ) -> Self {
         let resets = run.source.tables.iter().flat_map(|table| &table.origin.topic.resets_at_micros);
-        let mut log_ends = LogEnds::new(resets.copied().max().unwrap_or(0));
+        let has_namesakes = memories.iter().any(|memory| memory.taken.has_namesakes());
+        let mut log_ends = LogEnds::new(resets.copied().max().unwrap_or(0), has_namesakes);
         memories.iter().flat_map(|memory| memory.taken.latest_changes()).for_each(|change| log_ends.note(change));
         let first_reader = |place| readers.partition_point(|reader| reader.place < place);
         let topics = memories.into_iter().enumerate().map(|(place, memory)| FollowedTopic {
@@ -314,6 +315,8 @@ impl<'a> TopicFollower<'a> {
     async fn take_turn(&mut self, index: usize, reason: TurnReason) -> Result<Turn> {
         let PartitionReader { place, tried, .. } = self.readers[index];
         let stamp = self.suspect_first(index);
+        let task_run = self.readers[index].first().and_then(|(record, _)| record.task_run);
+        self.log_ends.note_task_run(task_run, &stamp.version);
         let verdict = match self.topics[place].taken.judge(&self.readers[index], &stamp)? {
             RecordVerdict::New if self.log_ends.has_gone_back(&stamp) => {
                 RecordVerdict::Reset { has_lost_nothing: false }
@@ -470,6 +473,9 @@ impl<'a> TopicFollower<'a> {
         self.note_signs(index, &stamp);
         self.topics[place].taken.note(number, &stamp);
         self.log_ends.note(&stamp.version);
+        if self.log_ends.has_namesakes {
+            self.topics[place].taken.note_namesakes();
+        }
         self.readers[index].advance();
     }
 

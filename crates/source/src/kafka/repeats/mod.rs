@@ -45,6 +45,8 @@ const PARTIAL_TRUNCATES: i32 = -4;
 const SNAPSHOT_ENDS: i32 = -5;
 /// These have the last snapshot of one reading, unless that was the first thing in its log.
 const LATER_SNAPSHOTS: i32 = -6;
+/// This has a mark once two connectors of the source are known to have [one name](super::log_ends).
+const NAMESAKES: i32 = -7;
 /// Connect takes longer than this to start again after it has lost records.
 const RESTART_MICROS: u64 = 1_000_000;
 const MAX_MARKS: usize = 30_000;
@@ -434,6 +436,16 @@ impl TakenChanges {
             self.remove_marks(|of| of == (TABLES, stamp.table));
         }
         self.set_flag(PARTIAL_TRUNCATES);
+    }
+
+    pub fn has_namesakes(&self) -> bool {
+        self.marks.contains_key(&(NAMESAKES, 0))
+    }
+
+    pub fn note_namesakes(&mut self) {
+        if !self.has_namesakes() {
+            self.set_flag(NAMESAKES);
+        }
     }
 
     fn set_flag(&mut self, flag: i32) {
