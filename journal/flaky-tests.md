@@ -37,7 +37,27 @@ These were found by reading, and not seen to fail:
 - `leader()` gave nothing, or raised, during an election. It now waits.
 - A cluster used its store before that listened, and the store's proxy died at the first connection that was refused.
 - Three cases copied the folders of nodes that ran, or that had only just been sent `SIGSTOP`.
-- Two cases depend on who wins an election. They now raise `MissedTrigger`, the only exception after which a case is set up again. Every other `RuntimeError` reports a control or a tool that failed, and fails the run.
+- One case gives a node 15 chances to be elected. If others win them all, it raises `MissedTrigger`, the only exception after which a case is set up again. The `RuntimeError`s that are left report a control, a tool or a
+  fixed set-up that failed, and fail the run.
+
+Two cases of L-130 gave up if the leader changed, and at first we made that a missed trigger too. A reviewer, a model, saw that this could hide lost rows. They now go on, and held in 48 runs of 48 with the stalls below.
+
+## A hunt on a busy machine
+
+The load was 60 to 340 on 32 cores. A stall stopped all of a case's processes for 0.3 to 2 s, about every 12 s, which often causes an election.
+
+| cases | runs | failed |
+|---|---|---|
+| 84 that move stores or cut links | 420 | none |
+| 472 others that take ten seconds or more | 797 | a twin history |
+| 166 of the newest | 978 | none |
+| 839 of those that take two to nine seconds | 839 | none |
+| 142 of the store, the log and the disks, with stalls | 426 | one of A-273. Eight more gave up since the leader had changed, as above. |
+
+- **The twins of Y-53** differed in whether an insert had the position of the commit before it. It does unless PostgreSQL has logged something else in between. Each script now begins with a write to the catalog, so it never does.
+  That failed in 1 run of 2, and then in 0 of 5. The other twins held in 35 of 35.
+- **The case of A-273** waits 150 s for a dead delta node to be given up, which takes 60 s of one leader. The stalls made eleven elections. Nothing was changed: the wait begins again with each leader, and the case allows for one.
+- **`rows_copied`** made two cases fail, and that was the system: [R-6](bugs/r-6-a-copy-counted-twice.md).
 
 ## Checks that were made stricter
 

@@ -13,7 +13,7 @@ import types
 
 import disks
 import network
-from harness import Cluster, MissedTrigger, case, happens, outcome, until
+from harness import Cluster, case, happens, outcome, until
 from stores import StoreProxy, attempt, check_whole, cluster_that_has_folded, last_mark, restart_on_a_copy, restart_the_store, running_copy_of_the_store
 
 
@@ -264,7 +264,6 @@ def check_that_one_node_holds_up_a_copy(role):
         until(lambda: attempt(cluster, "CHECKPOINT") == [] and all(node.is_up() for node in cluster.nodes))
         said = lambda: "".join((cluster.dir / f"{node}.log").read_text() for node in cluster.of("log"))
         time.sleep(8)
-        leaders = said().count("the scheduler starts")
         proxy.move_to_a_fresh_copy()
         until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
         is_named = happens(lambda: f"is not seen by {sound}" in said() or f"what {sound} puts" in said(), 60)
@@ -275,8 +274,6 @@ def check_that_one_node_holds_up_a_copy(role):
             sound.kill()
             attempt(cluster, "CHECKPOINT", 10)
             sound.start()
-        if said().count("the scheduler starts") > leaders:
-            raise MissedTrigger("the leader has changed, and the new one may not have heard the objection")
         assert is_named, f"no leader names {sound}"
         proxy.target = cluster.store.ip
         check_folds_with(cluster, cluster.nodes)

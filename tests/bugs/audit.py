@@ -205,14 +205,18 @@ def a_node_that_is_given_another_store_does_not_put_the_clusters_data_there():
         if not happens(stray.is_up, 15):
             return
         for _ in range(15):
-            if (leader := cluster.leader_if_any()) is stray or not stray.is_running():
+            if (leader := cluster.leader()) is stray:
                 break
-            leader and leader.signal(signal.SIGSTOP)
+            if not stray.is_running():
+                last_words = (cluster.dir / f"{stray}.log").read_text().splitlines()[-1]
+                assert "it does not hold this cluster" in last_words, f"{stray} has ended with: {last_words}"
+                break
+            leader.signal(signal.SIGSTOP)
             time.sleep(3)
-            leader and leader.signal(signal.SIGCONT)
+            leader.signal(signal.SIGCONT)
             time.sleep(1)
         else:
-            raise MissedTrigger("it lost every election")
+            raise MissedTrigger("another node won each of 15 elections")
         ask(ip, "INSERT INTO t SELECT k FROM generate_series(1, 1000) k")
         time.sleep(8)
         for node in cluster.nodes:

@@ -121,8 +121,7 @@ def go_on_in_postgres(options):
             for change in *CHANGES, "UPDATE t SET id = -id WHERE id BETWEEN 2001 AND 2010":
                 origin.owner().execute(change)
         expect_only(client, query, rows(origin.owner(), query))
-        # For a moment, a copy that has just ended is counted by its node's last report too.
-        assert happens(lambda: rows_read(cluster) == copied(client) < 2200, 30), f"it has read {rows_read(cluster)} rows, and tells of {copied(client)}"
+        assert rows_read(cluster) == copied(client) < 2200, f"it has read {rows_read(cluster)} rows, and tells of {copied(client)}"
         assert len(leftovers(origin)) == 2, leftovers(origin)
 
         with cutter.interrupting(rb'"high" WHERE ctid', lambda: client.execute("ALTER SOURCE s RECOPY TABLE t")):
