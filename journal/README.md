@@ -514,6 +514,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-703: A view of `pg_stat_activity` shows a dropped namesake's past rows](bugs/a-703-a-name-from-the-sessions.md)
 - [A-704: The advisor's record of aggregates fills a query node](bugs/a-704-kept-demands.md)
 - [J-9: A parameter is read as another number in each place](bugs/j-9-a-number-with-several-places.md)
+- [A-780: A grouped view with an alias such as `region` is not restored](bugs/a-780-an-alias-that-looks-like-a-type.md)
+- [A-781: An `UPDATE` misses rows, since its `SET` types a parameter before its `WHERE`](bugs/a-781-the-place-that-is-read-first.md)
+- [A-782: After `RENAME COLUMN`, a grouped view is restored into PostgreSQL as nulls](bugs/a-782-a-grouped-view-of-an-altered-table.md)
 - [J-10: An open insert loses a value to a column that is copied and dropped](bugs/j-10-a-column-that-is-copied-and-dropped.md)
 - [J-11: `IF NOT EXISTS` fails for the name of a sequence](bugs/j-11-if-not-exists-and-a-sequence.md)
 - [A-682: A lock under `REPEATABLE READ` misses a swap that is undone](bugs/a-682-a-repeatable-lock.md)

@@ -14,6 +14,6 @@ A restore into PostgreSQL still failed for a `name`, a `regclass` or its like, o
 Silt does not follow collations. So a view whose text may have such an item is now shown with the selected columns in its `GROUP BY`. It then needs no key, and gets no placeholder.
 The cost is that its definition is not shown as it was written.
 
-**What is left.** PostgreSQL cannot group by a `JSON`, so a view that selects one through its key keeps the placeholder. So does one with a constant key of grouping sets. The third needs a catalog whose views may depend on each other in a circle.
+**What is left.** PostgreSQL cannot group by a `JSON`, so a view that selects one through its key keeps the placeholder. So does one with a constant key of grouping sets, or with [a form that only the planner can complete](a-780-an-alias-that-looks-like-a-type.md). The third needs a catalog whose views may depend on each other in a circle.
 
 **Test.** A case for each. Those of what is left are expected to fail.

@@ -14,9 +14,11 @@ pub mod functions;
 pub mod lexical;
 pub mod plan_walk;
 pub mod print;
+pub mod reading_order;
 pub mod scratch;
 pub mod stored_dates;
 pub mod types;
+pub mod view_forms;
 pub mod walk;
 
 pub use self::types::{Parameter, PgType, TimeZone};

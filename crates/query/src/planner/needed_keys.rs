@@ -5,6 +5,8 @@
 //!
 //! Meanwhile a dump has a placeholder, which PostgreSQL replaces only by a view of the same types and collations. Silt lists a `name`
 //! or a `regclass` as a text, and follows no collation. So a view that may have one is shown in a form that needs no key.
+//! So is one that sees an altered table through a subquery, which keeps the key only in Silt. Either is shown as it was written
+//! if it has [a form](ViewForms) that only the planner can complete.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
@@ -17,64 +19,69 @@ use silt_core::catalog::{Catalog, Relation, Table, View};
 use silt_core::names::WrittenName;
 use silt_core::{ColumnId, ColumnType, RelationName, Result};
 use silt_sql::print::print;
+use silt_sql::view_forms::ViewForms;
 use silt_sql::walk::{Tree, walk_mut};
 
 use super::dialect::collectors::are_alike;
-use super::dialect::{key_groups, row_in};
+use super::dialect::key_groups::{self, AS_ALTERED};
+use super::dialect::{row_in, whole_rows};
 use super::query_of;
 use super::tree::columns::NameLookup;
 use super::tree::parse::parse_stored;
 use super::tree::syntax::{literal, name_of, number, quoted};
 use super::workarounds::grouping;
 
-/// What a view's text has, in lower case, if an item may be a `name` or an alias of `oid`, or have a collation.
-const SIGNS_OF_UNLISTED_TYPES: [&str; 17] = [
-    "collate",
-    "::name",
-    " as name)",
-    "name '",
-    "::reg",
-    " as reg",
-    "to_reg",
-    "regclass",
-    "pg_",
-    "information_schema",
-    "current_user",
-    "current_role",
-    "session_user",
-    "current_schema",
-    "current_database",
-    "current_catalog",
-    " user ",
-];
-
 /// The tables whose keys the view needs, as it is shown.
 pub(crate) fn needed_keys(view: &View, catalog: &Catalog) -> Vec<RelationName> {
-    if text_without_keys(view, catalog).is_some() { Vec::new() } else { keys_as_written(view, catalog) }
+    if completed(view, catalog).is_some_and(|it| it.is_free) { Vec::new() } else { keys_as_written(view, catalog) }
 }
 
-/// The view's query with the columns that its keys stand for in its `GROUP BY`, if no placeholder could stand for it.
+/// The view's query with the columns that its keys stand for in its `GROUP BY`, if PostgreSQL could not restore it otherwise.
 pub(crate) fn text_without_keys(view: &View, catalog: &Catalog) -> Option<String> {
-    let keyed = keys_as_written(view, catalog);
-    if keyed.is_empty() || !may_have_unlisted_type(view, catalog) {
+    completed(view, catalog).map(|it| it.text)
+}
+
+struct Completed {
+    text: String,
+    /// Whether it is listed as needing no key, so that it gets no placeholder.
+    is_free: bool,
+}
+
+fn completed(view: &View, catalog: &Catalog) -> Option<Completed> {
+    let keyed = Some(keys_as_written(view, catalog)).filter(|keyed| !keyed.is_empty())?;
+    let (mut query, bindings) = (parse_grouped(&view.query).ok()?, view.bindings());
+    let forms = ViewForms::of(&query);
+    let is_free = !forms.hides_columns && !whole_rows::may_have_one(&query) && may_have_unlisted_type(view, catalog);
+    // Tables are known here by their names alone.
+    let has_namesake = |(written, meant): (&WrittenName, &RelationName)| {
+        forms.with_names.contains(&written.name)
+            || bindings.iter().any(|(it, other)| it.name == written.name && other != meant)
+    };
+    if !(is_free || forms.aliases.contains(AS_ALTERED)) || forms.renames_columns || bindings.iter().any(has_namesake) {
         return None;
     }
-    let (mut query, bindings) = (parse_grouped(&view.query).ok()?, view.bindings());
-    let tables = Vec::from_iter(keyed.iter().filter_map(|name| catalog.table_named(name)));
-    tables.iter().for_each(|table| key_groups::spell_out(&mut query, &OneTable { table, bindings: &bindings }));
+    for table in keyed.iter().filter_map(|name| catalog.table_named(name)) {
+        // PostgreSQL cannot group by a `JSON`.
+        let jsons = table.schema.columns.iter().filter(|column| column.ty.item() == ColumnType::Json);
+        let jsons = Vec::from_iter(jsons.map(|column| format!(".{}", quoted(&column.name))));
+        let uses = |text: String| jsons.iter().map(|json| text.matches(json).count()).sum::<usize>();
+        let before = uses(query.to_string());
+        key_groups::spell_out(&mut query, &OneTable { table, bindings: &bindings });
+        if uses(query.to_string()) != before {
+            return None;
+        }
+    }
     let text = print(query, parse_grouped).ok()?;
-    // PostgreSQL cannot group by a `JSON`, and lacks the function that marks a constant key.
-    let jsons = tables.iter().flat_map(|it| it.schema.columns.iter()).filter(|it| it.ty.item() == ColumnType::Json);
-    let mut unfit = jsons.map(|column| format!(".{}", quoted(&column.name))).chain(["named_cast".to_owned()]);
-    unfit.all(|word| text.matches(&word).count() == view.query.matches(&word).count()).then_some(text)
+    // It also lacks the function that marks a constant key.
+    (text.matches("named_cast").count() == view.query.matches("named_cast").count())
+        .then_some(Completed { text, is_free })
 }
 
-/// Whether its text, or that of a view behind it, has a word that may give an item a type or a collation that Silt does not list.
+/// Whether it, or a view behind it, may give an item a type or a collation that Silt does not list.
 fn may_have_unlisted_type(view: &View, catalog: &Catalog) -> bool {
     let (mut pending, mut seen) = (vec![view], BTreeSet::new());
     while let Some(view) = pending.pop() {
-        let text = view.query.to_lowercase().replace('"', "");
-        if SIGNS_OF_UNLISTED_TYPES.iter().any(|sign| text.contains(sign)) {
+        if parse_grouped(&view.query).is_ok_and(|query| ViewForms::of(&query).has_unlisted_type) {
             return true;
         }
         pending.extend(view.depends_on.iter().filter(|&name| seen.insert(name)).filter_map(|name| {

@@ -8,6 +8,7 @@ use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::sql::sqlparser::ast::{self, Expr, Value};
 use itertools::Itertools;
 use silt_core::ColumnType;
+use silt_sql::reading_order;
 use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
@@ -16,6 +17,7 @@ use super::parameter_places::{cast_open, compared_operands, for_each_place, inde
 use super::parameter_spaces::split_ranges;
 use super::parameters::{describe, for_each_placeholder, infer, is_open};
 use super::relations::Relations;
+use super::tree::columns::{factors_of, label};
 use super::tree::syntax::null;
 
 /// A parameter has one type, which its first place gives it. So in `at >= $1 AND day >= $1`, the date is compared with a timestamp,
@@ -95,11 +97,17 @@ fn type_compared_numbers(query: &ast::Query, parameters: &mut Cow<'_, [Parameter
         compared.extend(compared_operands(expr).into_iter().filter_map(|it| index_of(it)));
         ControlFlow::<()>::Continue(())
     });
-    let mut places = (first_new..).zip(owners).map(|(place, owner)| (owner, place)).into_group_map();
+    let (mut places, is_update) = (Vec::new(), relations.settings.chooses_rows && !is_upsert(query));
+    let note = |_: &mut Expr, place| places.push((owners[place - first_new], place));
+    let is_new = |index| (first_new..first_new + owners.len()).contains(&index);
+    for_each_place(&mut reading_order::rearranged(&apart, is_update), is_new, note);
+    let mut places = places.into_iter().into_group_map();
     places.retain(|_, places| places.len() > 1 && compared.contains(&places[0]));
     let Some(described) = (!places.is_empty()).then(|| describe(apart, parameters, relations)) else { return };
     let Ok((types, _)) = described else {
         // The places in an expression that `GROUP BY` repeats cannot differ. Any other mistake is reported with the values.
+        // A description goes by the place that is written first.
+        places.retain(|_, places| places.iter().min() == places.first());
         let whole = describe(Box::new(query.clone()), parameters, relations).into_iter().flat_map(|(types, _)| types);
         for (owner, ty) in whole.enumerate().filter(|(at, ty)| places.contains_key(at) && ty.arrow().is_floating()) {
             parameters.to_mut()[owner].ty = Some(ty);
@@ -120,6 +128,12 @@ fn type_compared_numbers(query: &ast::Query, parameters: &mut Cow<'_, [Parameter
             parameters.to_mut()[owner].ty = Some(first.into());
         }
     }
+}
+
+/// Whether it stands for a `DO UPDATE`, whose `SET` is read before its `WHERE`.
+fn is_upsert(query: &ast::Query) -> bool {
+    let mut tables = query.body.as_select().into_iter().flat_map(|select| &select.from).flat_map(factors_of);
+    tables.any(|table| label(table).is_some_and(|name| name == "excluded"))
 }
 
 /// Whether it has no type, and its value is a number that not every type of number may read alike.

@@ -40,10 +40,14 @@ use crate::planner::tree::syntax::{
 const ROW_COLUMN: &str = "whole row";
 const JSON_COLUMN: &str = "row as json";
 
-pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
+pub(crate) fn may_have_one(query: &Query) -> bool {
     let mut survey = Survey::default();
     let _ = walk(query, &mut survey);
-    if !survey.has_wildcard && survey.tables.is_disjoint(&survey.bare_names) {
+    survey.has_wildcard || !survey.tables.is_disjoint(&survey.bare_names)
+}
+
+pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
+    if !may_have_one(query) {
         return Ok(());
     }
     let mut rewriter =

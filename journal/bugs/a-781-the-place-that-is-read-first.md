@@ -1,0 +1,12 @@
+# A-781: An `UPDATE` misses rows, since its `SET` types a parameter before its `WHERE`
+
+**How it showed.** An independent test of the fix of [J-9](j-9-a-number-with-several-places.md), by a model, ran `UPDATE t SET flag = ratio >= $1 WHERE price >= $1` with an untyped `0.1`, and no row was changed. That fix caused this.
+
+**Cause.** The type came from the place that is written first. PostgreSQL reads `WHERE` before `SET`, and reads `GROUP BY`, `DISTINCT ON` and windows after `ORDER BY`.
+
+**Fix.** The places are put in PostgreSQL's order. An upsert's `SET` still comes first. If the places cannot be described apart, and the one that is written first is not read first, each keeps its own type, as before J-9.
+`sum` of a `REAL` is a double in Silt, which is a listed difference, so a parameter that is first compared with it is one too.
+
+**Test.** Its cases in `tests/bugs/first_places.py`.
+
+**Cost.** One more copy of the syntax tree, for a query that repeats such a number.

@@ -1,0 +1,38 @@
+"""The dumps of views that are grouped by a key: A-780 and A-782."""
+
+from known import both, sql_case
+from restores import CUSTOMERS, check_restores
+
+JOINED = "FROM c JOIN o ON o.c = c.id GROUP BY c.id"
+UNCOMPLETED = [
+    "SELECT x.name AS region, to_jsonb(x) AS customer, sum(n) AS total FROM c AS x JOIN o ON o.c = x.id GROUP BY x.id",
+    f"SELECT c.name AS region, rank() OVER w AS place {JOINED} WINDOW w AS (ORDER BY c.credit)",
+    f"SELECT c.name AS region, percentile_disc(c.credit::float8 / 10) WITHIN GROUP (ORDER BY n) AS low {JOINED}",
+    f"(SELECT c.name AS region {JOINED}) ORDER BY c.credit",
+    f"WITH c AS (SELECT c.id, c.name AS region, sum(n) AS total {JOINED}) SELECT c.*, count(*) AS x FROM c GROUP BY id, region, total",
+]
+
+
+def check(views, later=""):
+    created = "".join(f"CREATE VIEW v{at} AS {view};" for at, view in enumerate(views))
+    check_restores(CUSTOMERS + created + later, *(f"SELECT v::text FROM v{at} AS v ORDER BY 1" for at in range(len(views))))
+
+
+@sql_case
+def a_grouped_view_is_restored_whatever_its_aliases():
+    check(UNCOMPLETED)
+
+
+@sql_case
+def a_view_that_cannot_be_completed_still_needs_its_key():
+    silt, _ = both(CUSTOMERS)
+    needs = "SELECT count(*) FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_constraint'::regclass"
+    for at, view in enumerate(UNCOMPLETED):
+        silt.execute(f"CREATE VIEW v{at} AS " + view.replace(" AS region", "::name AS region"))
+        assert silt.execute(needs).fetchone() == (at + 1,), f"a dump would create this before its key: {view}"
+
+
+@sql_case
+def a_grouped_view_is_restored_after_a_column_is_renamed():
+    views = f"SELECT c.name, sum(n) AS total {JOINED}", f"SELECT c.name, json_agg(n) AS totals {JOINED} ORDER BY credit"
+    check(views, "ALTER TABLE c RENAME name TO full_name")
