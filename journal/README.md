@@ -518,6 +518,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-781: An `UPDATE` misses rows, since its `SET` types a parameter before its `WHERE`](bugs/a-781-the-place-that-is-read-first.md)
 - [A-782: After `RENAME COLUMN`, a grouped view is restored into PostgreSQL as nulls](bugs/a-782-a-grouped-view-of-an-altered-table.md)
 - [J-10: An open insert loses a value to a column that is copied and dropped](bugs/j-10-a-column-that-is-copied-and-dropped.md)
+- [A-785: An `OFFSET` after parentheses came after the `LIMIT` inside them](bugs/a-785-an-offset-after-parentheses.md)
+- [A-786, A-787: A column's move stops a write with nothing to lose, and misses one to an empty table](bugs/a-786-writes-across-a-columns-move.md)
 - [J-11: `IF NOT EXISTS` fails for the name of a sequence](bugs/j-11-if-not-exists-and-a-sequence.md)
 - [A-682: A lock under `REPEATABLE READ` misses a swap that is undone](bugs/a-682-a-repeatable-lock.md)
 - [A-684: Two inch marks make a load divide a file of tabs at its commas](bugs/a-684-inch-marks.md)

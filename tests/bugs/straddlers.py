@@ -1,6 +1,9 @@
-"""Transactions that are open across others' DDL, and parameters with several places: J-9 to J-11, A-682, A-686 and L-196."""
+"""Transactions that are open across others' DDL, and parameters with several places: J-9 to J-11, A-682, A-686, A-786, A-787 and L-196."""
 
+import contextlib
 import itertools
+
+import psycopg
 
 from harness import outcome
 from known import agree, both, servers, sql_case
@@ -28,9 +31,54 @@ def an_open_insert_loses_no_value_to_a_column_that_is_copied_and_dropped():
 def an_open_insert_outlives_ddl_that_can_have_copied_nothing():
     add, update, drop = MOVE
     write = "b DELETE FROM t WHERE k = 1"
-    for steps in [add, update], [write, drop], [add, drop], [write, "b ALTER TABLE t ADD b INT, DROP a"], [add, update, "b ALTER TABLE t DROP b"]:
+    for steps in [add, update], [write, drop], [write, "b ALTER TABLE t ADD b INT, DROP a"], [add, update, "b ALTER TABLE t DROP b"]:
         got = play("a BEGIN", "a INSERT INTO t VALUES (3, 3)", *steps, "a COMMIT", "b SELECT k FROM t WHERE k = 3")
         assert got[-2:] == ["COMMIT", [(3,)]], f"{steps} gave {got}"
+    got = play("a BEGIN", "a INSERT INTO t (k) VALUES (3)", add, drop, "a COMMIT", "b SELECT k FROM t WHERE k = 3")
+    assert got[-2:] == ["COMMIT", [(3,)]], f"it had no value to lose, but gave {got}"
+
+
+@sql_case
+def a_copy_outlives_the_drop_of_a_column_that_it_leaves_empty():
+    copier, other = (servers()[0].connect(node) for node in range(2))
+    other.execute("CREATE TABLE t (k INT PRIMARY KEY, a INT, unused INT); INSERT INTO t VALUES (1, 1, 1)")
+    with copier.cursor().copy("COPY t (k, a) FROM STDIN") as copy:
+        copy.write("".join(f"{k}\t{k}\n" for k in range(10, 20_000)))
+        for statement in "ALTER TABLE t ADD b INT", "INSERT INTO t VALUES (2, 2)", "ALTER TABLE t DROP unused":
+            other.execute(statement)
+    assert outcome(other, "SELECT count(*), count(b) FROM t WHERE a = k") == [(19_992, 0)]
+
+
+@sql_case
+def a_null_outlives_the_move_of_its_column_only_if_it_stays_null():
+    add, *rest = MOVE
+    for write, kept in ("INSERT INTO t VALUES (3, NULL)", [(2,), (3,)]), ("DELETE FROM t WHERE k = 2", []):
+        got = play("a BEGIN", "a " + write, add, "b UPDATE t SET b = a WHERE k = 1", rest[1], "a COMMIT", "b SELECT k FROM t WHERE k > 1 ORDER BY 1")
+        assert got[-2:] == ["COMMIT", kept], f"{write} gave {got}"
+    writes = "INSERT INTO t VALUES (2, NULL)", "INSERT INTO t VALUES (3, NULL)", "INSERT INTO t (k) VALUES (3)", "UPDATE t SET a = NULL WHERE k = 2"
+    writes += ("INSERT INTO t VALUES (2, NULL) ON CONFLICT (k) DO UPDATE SET a = excluded.a",)
+    for write, default, at in itertools.product(writes, ("", " DEFAULT 7"), range(3)):
+        steps = [add + default, *rest]
+        steps.insert(at, "a TABLE t")
+        *_, ending, rows = play("a BEGIN", "a " + write, *steps, "a COMMIT", "b SELECT k FROM t WHERE b IS NULL")
+        assert (ending, len(rows)) in (("COMMIT", 1), ("40001", 0)), f"{write} and {steps} gave {ending}, with nulls in {rows}"
+
+
+@sql_case
+def an_open_insert_loses_no_value_if_the_copy_of_its_column_finds_no_row():
+    *_, ending, rows = play("b DELETE FROM t", "a BEGIN", "a INSERT INTO t VALUES (3, 3)", *MOVE, "a COMMIT", "b TABLE t")
+    assert (ending, rows) == ("40001", []), f"the commit gave {ending}, and left {rows}"
+
+
+@sql_case
+def a_first_copy_loses_no_value_to_a_column_that_is_copied_and_dropped():
+    copier, other = (servers()[0].connect(node) for node in range(2))
+    other.execute("CREATE TABLE t (k INT PRIMARY KEY, a INT)")
+    with contextlib.suppress(psycopg.errors.SerializationFailure), copier.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write("1\t1\n")
+        for step in MOVE:
+            other.execute(step[2:])
+    assert (rows := outcome(other, "TABLE t")) == [], f"the COPY left {rows}"
 
 
 @sql_case

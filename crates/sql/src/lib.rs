@@ -9,6 +9,7 @@ pub mod batch_rows;
 pub mod cancel;
 pub mod catalog_types;
 pub mod deep_subqueries;
+pub mod enclosed_queries;
 pub mod error;
 pub mod functions;
 pub mod lexical;

@@ -75,6 +75,34 @@ pub fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> Result<
     Ok(())
 }
 
+/// Fails if a change would lose a value, had a dropped column first been copied to one that was added since `before_move`.
+///
+/// A null is not lost if the new column gets a null too. It does not if it has a default, or if a partial update leaves it as it is.
+pub fn check_moved_values(batch: &Batch, written_in: &Schema, before_move: &Schema, table: &Table) -> Result<()> {
+    let is_dropped = |(_, column): &(usize, &Column)| table.schema.column(column.id).is_none();
+    let dropped = Vec::from_iter(written_in.columns.iter().enumerate().filter(is_dropped));
+    let mut added = table.schema.columns.iter().filter(|column| before_move.column(column.id).is_none());
+    let keeps_nulls = added.all(|column| column.backfill == Value::Null);
+    let mut values = Vec::new();
+    for change in batch.iter() {
+        let (row, named) = match change?.1.action {
+            Action::Delete => continue,
+            Action::Upsert { row } => (row, None),
+            Action::Merge { row, named, .. } => (row, Some(named)),
+        };
+        row::decode(written_in, row, &mut values)?;
+        let is_lost =
+            |index: usize| !keeps_nulls || !values[index].is_null() || named.is_some_and(|it| is_named(it, index));
+        if let Some((_, column)) = dropped.iter().find(|(index, _)| is_lost(*index)) {
+            let name = format!("{}.{}", table.name, column.name);
+            return Err(Error::retry(format!(
+                "{name} may have been copied and dropped meanwhile; nothing was written"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Upserts, as partial updates that set every column of their schema. They have no hints yet.
 pub fn as_partial_updates(batch: &Batch, schema: &Schema) -> Result<Batch> {
     let named = named_bits(schema, |_, _| true);

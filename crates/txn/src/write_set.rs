@@ -10,7 +10,7 @@ use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
-use silt_core::{Column, Error, Lsn, Result, SchemaVersion, Sequence, TableId};
+use silt_core::{Column, Error, Lsn, Result, Schema, SchemaVersion, Sequence, TableId};
 use silt_fence::{Confirmed, LoadFiles};
 use silt_host::Host;
 use silt_log::{Adoption, AdoptionKind, Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
@@ -67,15 +67,17 @@ impl SchemaSeen {
         Self { since: snapshot.lsn, catalog: snapshot.catalog.clone() }
     }
 
-    /// Whether `ADD b`, `UPDATE … SET b = a` and `DROP a` may have run since, in separate transactions. They would have missed the
-    /// rows that were not yet committed. A mirror has no such `UPDATE`, and only repeats its source's.
-    fn may_have_moved_column(&self, now: &Table, snapshot: &Snapshot) -> bool {
-        let has_more =
-            |one: &Table, other: &Table| one.schema.columns.iter().any(|it| other.schema.column(it.id).is_none());
-        self.catalog.tables.get(&now.id).is_some_and(|then| {
-            has_more(then, now) && has_more(now, then) && now.schema.version.0 > then.schema.version.0 + 1
-        }) && snapshot.last_write(now.id) > self.since
-            && snapshot.catalog.sources.feeding(now.id).is_none()
+    /// The table's schema at that time, if `ADD b`, `UPDATE … SET b = a` and `DROP a` may have run since, in separate transactions.
+    /// They would have missed the rows that were not yet committed, and an `UPDATE` that finds no row leaves no trace. A mirror has no
+    /// such `UPDATE`, and only repeats its source's.
+    fn schema_before_move(&self, now: &Table, snapshot: &Snapshot) -> Option<&Schema> {
+        let has_more = |one: &Schema, other: &Schema| one.columns.iter().any(|it| other.column(it.id).is_none());
+        let then = &self.catalog.tables.get(&now.id)?.schema;
+        let may_have_moved = has_more(then, &now.schema)
+            && has_more(&now.schema, then)
+            && now.schema.version.0 > then.version.0 + 1
+            && snapshot.catalog.sources.feeding(now.id).is_none();
+        may_have_moved.then_some(then)
     }
 }
 
@@ -367,10 +369,7 @@ impl WriteSet {
                 )));
             }
             let first_seen = self.schemas_seen.iter().find(|((id, _), _)| *id == table.id);
-            if first_seen.is_some_and(|(_, seen)| seen.may_have_moved_column(table, snapshot)) {
-                let message = format!("a column of {name} may have been copied and dropped meanwhile");
-                return Err(Error::retry(format!("{message}; nothing was written")));
-            }
+            let before_move = first_seen.and_then(|(_, seen)| seen.schema_before_move(table, snapshot)).cloned();
             // A shard's values are the same whenever another shard widens their column, and nobody else writes its keys.
             let may_be_overtaken = !table.schema.has_hidden_key() && catalog.sources.feeding(table.id).is_none();
             if may_be_overtaken && !convert::gives_same_values(&write.table, table) {
@@ -392,6 +391,9 @@ impl WriteSet {
                 let mut batch = write.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 if becomes_partial {
                     batch = convert::as_partial_updates(&batch, &write.table.schema)?;
+                }
+                if let Some(before_move) = &before_move {
+                    convert::check_moved_values(&batch, &write.table.schema, before_move, table)?;
                 }
                 let batch = convert::convert(&batch, &write.table.schema, &table.schema)?;
                 convert::check_nulls(&batch, &write.table.schema, table)?;

@@ -383,26 +383,8 @@ impl Dialect<'_> {
     }
 }
 
-/// The `ORDER BY` of `(SELECT …) ORDER BY …` belongs to the `SELECT`, and so sees its tables and comes before its limit.
-fn drop_parentheses(query: &mut ast::Query) {
-    let has_limit = |query: &ast::Query| query.limit_clause.is_some() || query.fetch.is_some();
-    while let SetExpr::Query(inner) = &*query.body
-        && query.order_by.is_some()
-        && inner.order_by.is_none()
-        && !(has_limit(query) && has_limit(inner))
-        && !(query.with.is_some() && inner.with.is_some())
-    {
-        let mut inner = inner.clone();
-        query.with = query.with.take().or(inner.with);
-        query.limit_clause = query.limit_clause.take().or(inner.limit_clause);
-        query.fetch = query.fetch.take().or(inner.fetch);
-        query.locks.append(&mut inner.locks);
-        query.body = inner.body;
-    }
-}
-
 fn respell_query(query: &mut ast::Query) -> Result<()> {
-    drop_parentheses(query);
+    silt_sql::enclosed_queries::drop_parentheses(query);
     if !query.locks.is_empty() {
         return Err(Error::unsupported("rows cannot be locked: FOR UPDATE and FOR SHARE are not supported"));
     }
