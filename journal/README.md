@@ -537,6 +537,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-803: One lost mark and one lost file stop every fold](bugs/a-803-one-lost-mark.md)
 - [A-804: A partitioned table of MySQL with a prefix in its key is never copied](bugs/a-804-partitions-are-sorted.md)
 - [A-784: Once the plan cache is full, a new dashboard's plans are not kept](bugs/a-784-new-plans-are-not-kept.md)
+- [A-847: Log nodes disagree about the upgrade, and checkpoints stop](bugs/a-847-log-nodes-disagree-about-the-upgrade.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

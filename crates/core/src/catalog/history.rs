@@ -67,7 +67,8 @@ pub struct KeptHistory {
     /// What `backed_up_to` was at the first offer.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub backed_up_unoffered: Option<UnixMillis>,
-    /// The LSN of the last checkpoint from before data version 17, or zero. An upgraded cluster has none until it has noted that.
+    /// The LSN of the last checkpoint from before data version 17, or zero. There is none until that has been noted, also in a new
+    /// cluster, since a node that replays an old log from its start must agree with one that has read an old image.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub last_old_checkpoint: Option<Lsn>,
 }
@@ -148,7 +149,7 @@ impl Default for KeptHistory {
             backed_up_to: UnixMillis::ZERO,
             offered: OrdMap::new(),
             backed_up_unoffered: None,
-            last_old_checkpoint: Some(Lsn::ZERO),
+            last_old_checkpoint: None,
         }
     }
 }

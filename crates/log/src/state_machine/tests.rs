@@ -539,3 +539,11 @@ fn a_new_key_empties_the_table_that_was_read_and_no_other() {
     let schema = &script.follower.tables[&T].schema;
     assert_eq!((schema.columns.len(), &schema.order_by, schema.columns[2].nullable), (3, &schema.key, false));
 }
+
+/// An image of data version 16 accepts the note, so a node that has replayed the same entries from nothing must too.
+#[test]
+fn a_log_that_is_replayed_from_its_start_has_yet_to_note_the_upgrade() {
+    let mut script = Script::new();
+    let mut note = || script.propose(Maintenance::History(crate::HistoryCommand::NoteUpgrade)).is_ok();
+    assert_eq!([note(), note()], [true, false]);
+}
