@@ -626,6 +626,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-820: Two connectors of one prefix stop a source as if its database had been restored](bugs/a-820-two-connectors-of-one-name.md)
 - [A-821: A rough interval is written in silence to a column that was text](bugs/a-821-a-rough-interval-in-a-text.md)
 - [A-822: A true null in place of 20 enums stops the source](bugs/a-822-a-small-array-of-enums-becomes-null.md)
+- [A-823: A quiet table hangs behind a snapshot's rows](bugs/a-823-a-quiet-table-hangs.md)
+- [A-824: The first transaction after a move loses changes if the table was once truncated](bugs/a-824-a-move-after-a-truncate.md)
+- [A-825: A restore that undoes only the last transaction is missed](bugs/a-825-a-restore-of-one-transaction.md)
+- [A-826: A break in a large incremental snapshot keeps a warning](bugs/a-826-a-break-in-a-snapshot.md)
+- [A-827: A change of key during a snapshot of several tables raises a false alarm](bugs/a-827-a-snapshot-of-several-tables.md)
 - [Y-63: Some repeated snapshots leave deleted rows with no warning](bugs/y-63-repeated-snapshot-goes-uncounted.md)
 - [A-520: An update turns an array of 600 bytes into null](bugs/a-520-array-in-a-crowded-row.md)
 - [A-521: Records with no key double a row](bugs/a-521-records-with-no-key.md)

@@ -8,7 +8,7 @@
 
 **Fix.** An incremental one does too. And the keys are told apart beside a blocking snapshot of any size, as long as there are at most 100,000 other records.
 
-**Cost.** If such an incremental snapshot stands still for a minute, it counts as two, and the warning needs another.
+**Cost.** If such an incremental snapshot [stands still for a minute](a-826-a-break-in-a-snapshot.md), it counts as two, and the warning needs another.
 Beyond 100,000 records since its beginning, each still counts as a row, so changes during it can stand in for the rows that a filter leaves out.
 A table that had rows before its source is not counted, since no snapshot need bring those. The manual says both.
 

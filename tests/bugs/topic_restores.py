@@ -102,6 +102,44 @@ def connectors_of_one_name_stop_no_source_before_they_have_taken_turns():
         assert not state(it.client)[1], state(it.client)
 
 
+def after_a_long_transaction(it, *commits):
+    """That one ends at 900, and Debezium's first after it has no commit before it."""
+    it.take(streamed(change(1, 0, 1), 100, 900, 10**6))
+    for id, commit in enumerate(commits, 2):
+        it.broker.send(TOPIC, streamed(change(id, 0, 60 + id), commit, 200 * id, (60 + id) * 10**6))
+
+
+@case
+def a_restore_that_undoes_only_the_last_transaction_stops_the_source():
+    """A-825"""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        after_a_long_transaction(it, None, 450)
+        expect_failure(it.client, "gone back")
+        it.alter("RESUME")
+        it.expect_of_a_copy_too((1, None), (2, None), (3, None))
+
+
+@case
+def a_restore_that_undoes_only_the_last_transaction_stops_the_source_control():
+    """Both began before it, and a restart has left the first with the same commit before it."""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        after_a_long_transaction(it, 100, 950)
+        it.expect((1, None), (2, None), (3, None))
+
+
+@case
+def the_first_transaction_after_a_move_is_whole_though_the_table_was_once_truncated():
+    """A-824"""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster)
+        it.take(sent(4, 0, 0, "t"))
+        it.take(sent(5, 1, 1, note="old"))
+        it.take(*(streamed(sent(1, 1, 1, time=50, note=note), None, lsn, 60) for lsn, note in ((110, "brief"), (120, "new"))))
+        it.expect((1, "new"))
+
+
 @case
 def the_first_transaction_on_a_server_with_lower_positions_is_taken_whole():
     """Y-68"""

@@ -227,14 +227,59 @@ def a_key_that_moves_while_a_snapshot_stalls_is_told_of():
 
 
 @case
+def a_key_that_moves_while_a_snapshot_reads_another_table_is_not_doubted():
+    """A-827"""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 3)
+        broker.create("u")
+        it.client.execute("CREATE TABLE u (id int PRIMARY KEY, note text)")
+        it.alter("ADD TOPIC 'u'")
+        it.take(sent(1, 1, 1, "c", note="1"))
+        broker.send("u", streamed(sent(1, 0, 1, "r", 10), 200, 200, 20, snapshot="first"))
+        until(lambda: outcome(it.client, "SELECT id FROM u") == [(1,)])
+        it.take(*read_rows([1], 200, 200, 10, sent_at=5_000_000))
+        it.take(*moved(1, 2, 200, 300, 3_000_000))
+        assert not happens(lambda: state(it.client)[1], 30), state(it.client)
+
+
+def declared(at, id, op="u", columns=("id", "note")):
+    record = sent(at, 0, id, op, time=at * 1000)
+    row = {"type": "struct", "field": "after", "fields": [{"type": "int32" if name == "id" else "string", "field": name} for name in columns]}
+    return record | {"value": json.dumps({"schema": {"fields": [row]}, "payload": json.loads(record["value"])}, separators=",:")}
+
+
+def mend_with_a_break(later_run, seconds):
+    """An incremental snapshot stands still for 100 s before its last rows."""
+
+    def read(at, id, run):
+        return declared(at, id, "r") | {"headers": {"__debezium.context.runId": run}}
+
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 1)
+        it.take(declared(1, -1), declared(1, 0), declared(2, 1, columns=["id"]), declared(3, 1))
+        until(lambda: "t.note may be wrong" in (state(it.client)[1] or ""))
+        for first in range(1, 101_000, 20_200):
+            it.take(*(read(10, id, "first") for id in range(first, first + 20_200)))
+        assert state(it.client)[1], "the warning has gone"
+        it.take(read(100_000, -1, later_run), read(100_000, 0, later_run))
+        assert happens(lambda: not state(it.client)[1], seconds), state(it.client)
+
+
+@case
+def a_large_incremental_snapshot_ends_a_warning_though_connect_was_down():
+    """A-826"""
+    mend_with_a_break("second", 120)
+
+
+@case
+def a_large_incremental_snapshot_ends_a_warning_though_it_was_paused():
+    """A-826"""
+    mend_with_a_break("first", 20)
+
+
+@case
 def very_many_changes_and_a_snapshot_of_some_rows_do_not_end_a_warning():
     """Y-66"""
-
-    def declared(at, id, op="u", columns=("id", "note")):
-        record = sent(at, 0, id, op, time=at * 1000)
-        row = {"type": "struct", "field": "after", "fields": [{"type": "int32" if name == "id" else "string", "field": name} for name in columns]}
-        return record | {"value": json.dumps({"schema": {"fields": [row]}, "payload": json.loads(record["value"])}, separators=",:")}
-
     with Broker() as broker, Cluster() as cluster:
         it = Followed(broker, cluster, 1)
         it.take(declared(1, 1), declared(2, 2), declared(3, 1, columns=["id"]))
@@ -273,6 +318,16 @@ def a_change_of_key_that_comes_again_behind_a_snapshot_does_not_hang_the_source(
         it = Followed(broker, cluster, 3)
         resend_behind_a_snapshot(it, sent(16, 0, 3, note="3"))
         it.take(sent(16, 0, 3, note="3"), sent(21, 1, 4, note="last"))
+        it.expect_of_a_copy_too((2, None), (3, "3"), (4, "last"))
+
+
+@case
+def a_change_of_key_that_comes_again_behind_the_snapshot_of_a_quiet_table_does_not_hang_the_source():
+    """A-823"""
+    with Broker() as broker, Cluster() as cluster:
+        it = Followed(broker, cluster, 3)
+        resend_behind_a_snapshot(it)
+        it.take(sent(21, 1, 4, note="last"))
         it.expect_of_a_copy_too((2, None), (3, "3"), (4, "last"))
 
 

@@ -35,6 +35,8 @@ struct TaskRun {
 pub(super) struct LogEnds {
     /// By log, the change with the highest position.
     furthest: BTreeMap<u32, ChangeVersion>,
+    /// By log, the change with the highest LSN of its own.
+    highest: BTreeMap<u32, ChangeVersion>,
     /// The source has already stopped for the changes from before this.
     last_reset_micros: u64,
     /// By log, the latest first.
@@ -44,7 +46,13 @@ pub(super) struct LogEnds {
 
 impl LogEnds {
     pub fn new(last_reset_micros: u64, has_namesakes: bool) -> Self {
-        Self { furthest: BTreeMap::new(), last_reset_micros, task_runs: BTreeMap::new(), has_namesakes }
+        Self {
+            furthest: BTreeMap::new(),
+            highest: BTreeMap::new(),
+            last_reset_micros,
+            task_runs: BTreeMap::new(),
+            has_namesakes,
+        }
     }
 
     /// Comes before the record is judged.
@@ -67,15 +75,26 @@ impl LogEnds {
             if precedes(furthest, change) {
                 *furthest = *change;
             }
+            let highest = self.highest.entry(change.log).or_insert(*change);
+            if highest.step < change.step {
+                *highest = *change;
+            }
         }
     }
 
     pub fn has_gone_back(&self, RecordStamp { version, is_understated, .. }: &RecordStamp) -> bool {
-        self.furthest.get(&version.log).is_some_and(|furthest| {
-            !(self.has_namesakes || version.is_snapshot || *is_understated)
-                && version.position.max(version.step) < furthest.position
-                && version.changed_at_micros > furthest.changed_at_micros.saturating_add(COMMIT_MICROS)
-                && version.sent_at_micros > furthest.sent_at_micros
-        })
+        let reach = version.position.max(version.step);
+        let is_older = |other: &&ChangeVersion| {
+            version.changed_at_micros > other.changed_at_micros.saturating_add(COMMIT_MICROS)
+                && version.sent_at_micros > other.sent_at_micros
+        };
+        let is_behind = self.furthest.get(&version.log).filter(is_older).is_some_and(|it| reach < it.position);
+        // No commit lies between a change and the commit before it. A restart of Connect may leave the position at that one.
+        let is_within = self
+            .highest
+            .get(&version.log)
+            .filter(is_older)
+            .is_some_and(|it| it.position < version.position && reach < it.step);
+        (is_behind || is_within) && !(self.has_namesakes || version.is_snapshot || *is_understated)
     }
 }

@@ -45,13 +45,23 @@ struct SearchedPartition {
     last: BTreeMap<u32, SeenChange>,
     /// By offset.
     rewinds: BTreeMap<i64, ChangeVersion>,
+    /// By offset, the first change after each run of a snapshot's rows.
+    behind_rows: BTreeMap<i64, ChangeVersion>,
+    is_amid_rows: bool,
 }
 
 impl SearchedPartition {
     fn see(&mut self, &KafkaRecord { offset, half, .. }: &KafkaRecord, version: ChangeVersion) {
         self.next_offset = offset + 1;
-        if !is_postgres(&version) || version.is_snapshot {
+        if !is_postgres(&version) {
             return;
+        }
+        let follows_rows = std::mem::replace(&mut self.is_amid_rows, version.is_snapshot);
+        if version.is_snapshot {
+            return;
+        }
+        if follows_rows {
+            self.behind_rows.insert(offset, version);
         }
         let mut latest_micros = version.changed_at_micros;
         if let Some(last) = self.last.get(&version.log) {
@@ -98,6 +108,7 @@ impl TopicRewinds {
         for (partition, reader) in self.partitions.iter_mut().zip(readers) {
             let first = reader.taken.next_offset;
             partition.rewinds = partition.rewinds.split_off(&first);
+            partition.behind_rows = partition.behind_rows.split_off(&first);
             partition.limit = first.saturating_add(SEARCHED_OFFSETS);
             ranges.push(RecordRange::new(reader.number, first.max(partition.next_offset)..partition.limit));
         }
@@ -120,7 +131,11 @@ impl TopicRewinds {
             let (first, stamp) =
                 readers[at].first().filter(|(_, stamp)| stamp.version.sent_at_micros < sent_before_micros)?;
             compare(&stamp.version, &wanted).filter(|order| order.is_ge())?;
-            let mut ahead = self.partitions[at].rewinds.range(first.offset + 1..);
+            let SearchedPartition { rewinds, behind_rows, .. } = &self.partitions[at];
+            // A quiet partition has no change that would show its rewind. Only rows stand before this one, so nothing need come again.
+            let next_change = behind_rows.range(first.offset + 1..).next().filter(|_| stamp.version.is_snapshot);
+            let mut ahead =
+                rewinds.range(first.offset + 1..).chain(next_change.filter(|_| sent_before_micros == u64::MAX));
             let (&end, _) = ahead.find(|(_, version)| compare(version, &wanted).is_some_and(Ordering::is_le))?;
             // A snapshot's row may not come again, so it stays first until it is taken.
             if stamp.version.is_snapshot && end <= readers[at].taken.put_off.until {

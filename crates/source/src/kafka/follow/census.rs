@@ -36,8 +36,11 @@ impl TopicFollower<'_> {
                 since_restart.begin(readers);
             }
         }
-        if version.is_snapshot && !since_doubt.is_small() && since_doubt.is_of_another_snapshot(stamp) {
+        if version.is_snapshot && !since_doubt.is_small() && since_doubt.is_of_another_snapshot(stamp, task_run) {
             since_doubt.begin(readers);
+        }
+        if version.is_snapshot && since_doubt.has_begun() {
+            since_doubt.task_run = if stamp.is_of_one_read { 0 } else { task_run };
         }
         if std::mem::take(&mut columns.has_new_doubt) {
             since_doubt.end();

@@ -250,6 +250,8 @@ impl TakenChanges {
                 Some(order) if version.is_snapshot => {
                     order == Less && version.sent_at_micros < truncation.sent_at_micros
                 }
+                // Only its time tells that Debezium's first transaction is the later one.
+                Some(_) if stamp.is_understated && version.changed_at_micros > truncation.changed_at_micros => false,
                 Some(order) => {
                     !is_later_in_time && (order == Less || (order == Equal && stamp.kind == RecordKind::Truncate))
                 }

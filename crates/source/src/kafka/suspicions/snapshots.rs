@@ -26,6 +26,8 @@ use crate::postgres::pgoutput::SentValue;
 const MAX_KEYS: u64 = 100_000;
 /// Rows that are read further apart are of different incremental snapshots.
 const CHUNK_INTERVAL_MICROS: u64 = 60_000_000;
+/// The same if Connect has started again between them, since it then goes on with its snapshot.
+const OUTAGE_MICROS: u64 = 3_600_000_000;
 
 #[derive(Default)]
 pub(in crate::kafka) struct RowCensus {
@@ -43,7 +45,7 @@ pub(in crate::kafka) struct RowCensus {
     /// Whether `unsent_rows` may have changed since they were counted.
     pub is_due: bool,
     pub unsent_rows: u64,
-    /// The run of Debezium's task that sent the last record, or zero.
+    /// The run of Debezium's task that sent the last record, or zero. For a doubt, only a snapshot's rows count.
     pub task_run: u64,
 }
 
@@ -105,10 +107,12 @@ impl RowCensus {
     }
 
     /// Whether this row of a snapshot is not of the one that it had last.
-    pub fn is_of_another_snapshot(&self, stamp: &RecordStamp) -> bool {
+    pub fn is_of_another_snapshot(&self, stamp: &RecordStamp, task_run: u64) -> bool {
+        let has_restarted = self.task_run != 0 && self.task_run != task_run;
+        let longest_micros = if has_restarted { OUTAGE_MICROS } else { CHUNK_INTERVAL_MICROS };
         match stamp.is_of_one_read {
             true => !self.has(stamp),
-            false => read_at_micros(&stamp.version).abs_diff(self.reading_micros) > CHUNK_INTERVAL_MICROS,
+            false => read_at_micros(&stamp.version).abs_diff(self.reading_micros) > longest_micros,
         }
     }
 
