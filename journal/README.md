@@ -517,6 +517,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-780: A grouped view with an alias such as `region` is not restored](bugs/a-780-an-alias-that-looks-like-a-type.md)
 - [A-781: An `UPDATE` misses rows, since its `SET` types a parameter before its `WHERE`](bugs/a-781-the-place-that-is-read-first.md)
 - [A-782: After `RENAME COLUMN`, a grouped view is restored into PostgreSQL as nulls](bugs/a-782-a-grouped-view-of-an-altered-table.md)
+- [A-783: Compiled regular expressions fill a query node](bugs/a-783-kept-patterns-fill-a-node.md)
+- [A-799: A view is not restored if only a whole row needs its grouped key](bugs/a-799-a-key-for-a-whole-row.md)
 - [J-10: An open insert loses a value to a column that is copied and dropped](bugs/j-10-a-column-that-is-copied-and-dropped.md)
 - [A-785: An `OFFSET` after parentheses came after the `LIMIT` inside them](bugs/a-785-an-offset-after-parentheses.md)
 - [A-786, A-787: A column's move stops a write with nothing to lose, and misses one to an empty table](bugs/a-786-writes-across-a-columns-move.md)

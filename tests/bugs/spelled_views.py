@@ -1,4 +1,4 @@
-"""The dumps of views that are grouped by a key: A-780 and A-782."""
+"""The dumps of views that are grouped by a key: A-780, A-782 and A-799."""
 
 from known import both, sql_case
 from restores import CUSTOMERS, check_restores
@@ -36,3 +36,15 @@ def a_view_that_cannot_be_completed_still_needs_its_key():
 def a_grouped_view_is_restored_after_a_column_is_renamed():
     views = f"SELECT c.name, sum(n) AS total {JOINED}", f"SELECT c.name, json_agg(n) AS totals {JOINED} ORDER BY credit"
     check(views, "ALTER TABLE c RENAME name TO full_name")
+
+
+@sql_case
+def a_view_that_needs_its_key_for_no_plain_column_is_restored():
+    items = "to_jsonb(c)", "c::text", "row_to_json(c.*)::text", "percentile_disc(c.credit::float8 / 10) WITHIN GROUP (ORDER BY n)"
+    views = [f"SELECT {item} AS x, sum(n) AS total FROM c JOIN (SELECT c AS id, n FROM o) AS o ON o.id = c.id GROUP BY c.id" for item in items]
+    check([*views, f"SELECT rank() OVER w {JOINED} WINDOW w AS (ORDER BY c.credit)", f"(SELECT sum(n) {JOINED}) ORDER BY c.credit"])
+
+
+@sql_case
+def a_grouped_view_with_an_interval_of_one_field_is_restored():
+    check([f"SELECT c.name, INTERVAL '1' DAY AS grace {JOINED}"])

@@ -3,9 +3,12 @@
 //! Dropping a query stops its tasks only when they next yield, and one call of a function can take hours. So each task of a query
 //! runs in a [`Scope`], which says whether it is still wanted. A loop that can be more than linear in its input calls [`check`].
 
+use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, ThreadId};
 
+use parking_lot::Mutex;
 use silt_core::{Error, Result};
 use tokio::task::futures::TaskLocalFuture;
 
@@ -15,7 +18,13 @@ tokio::task_local! {
 
 /// Says whether some work has been cancelled. The default one never is. Cheap to clone.
 #[derive(Clone, Default)]
-pub struct Scope(Option<Arc<dyn Fn() -> bool + Send + Sync>>);
+pub struct Scope {
+    is_cancelled: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+    /// What lives as long as the work does, oldest first. Only a [guarded](Self::guarded) scope and those within it have this.
+    held: Option<Arc<Mutex<Vec<HeldForThread>>>>,
+}
+
+type HeldForThread = (ThreadId, Arc<dyn Any + Send + Sync>);
 
 /// Cancels its scope when it is dropped.
 pub struct CancelOnDrop(Arc<AtomicBool>);
@@ -26,6 +35,18 @@ pub fn check() -> Result<()> {
         Ok(true) => Err(Error::retry("a task was stopped before its query had ended")),
         Ok(false) | Err(_) => Ok(()),
     }
+}
+
+/// Keeps a value until the present work has ended, or this thread has given it `most` newer ones. False if there is no such work.
+pub(crate) fn hold(value: Arc<dyn Any + Send + Sync>, most: usize) -> bool {
+    let Some(held) = Scope::current().held else { return false };
+    let (mut held, thread) = (held.lock(), thread::current().id());
+    held.push((thread, value));
+    let own = Vec::from_iter((0..held.len()).filter(|&at| held[at].0 == thread));
+    if own.len() > most {
+        held.remove(own[0]);
+    }
+    true
 }
 
 /// As [`check`], but only at one in thousands of the steps of a loop. It is for short steps through a value that may be huge.
@@ -50,11 +71,12 @@ impl Scope {
 
     /// A scope that is cancelled with this one, and also whenever `is_cancelled` says so.
     pub fn or_when(self, is_cancelled: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self(Some(Arc::new(move || is_cancelled() || self.is_cancelled())))
+        Self { held: self.held.clone(), is_cancelled: Some(Arc::new(move || is_cancelled() || self.is_cancelled())) }
     }
 
     /// A scope that is cancelled with this one, and also when its guard is dropped.
-    pub fn guarded(self) -> (Self, CancelOnDrop) {
+    pub fn guarded(mut self) -> (Self, CancelOnDrop) {
+        self.held.get_or_insert_default();
         let is_dropped = Arc::new(AtomicBool::new(false));
         let guard = CancelOnDrop(is_dropped.clone());
         (self.or_when(move || is_dropped.load(Relaxed)), guard)
@@ -69,7 +91,7 @@ impl Scope {
     }
 
     fn is_cancelled(&self) -> bool {
-        self.0.as_ref().is_some_and(|is_cancelled| is_cancelled())
+        self.is_cancelled.as_ref().is_some_and(|is_cancelled| is_cancelled())
     }
 }
 

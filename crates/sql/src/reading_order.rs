@@ -33,7 +33,7 @@ fn put_first(select: &mut Select, late: impl Iterator<Item = Expr>) {
     select.qualify = Some(Expr::Tuple(late.chain(select.qualify.take()).collect()));
 }
 
-fn keys_of(window: WindowSpec) -> impl Iterator<Item = Expr> {
+pub(crate) fn keys_of(window: WindowSpec) -> impl Iterator<Item = Expr> {
     window.order_by.into_iter().map(|key| key.expr).chain(window.partition_by)
 }
 

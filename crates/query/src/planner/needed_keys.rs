@@ -19,7 +19,7 @@ use silt_core::catalog::{Catalog, Relation, Table, View};
 use silt_core::names::WrittenName;
 use silt_core::{ColumnId, ColumnType, RelationName, Result};
 use silt_sql::print::print;
-use silt_sql::view_forms::ViewForms;
+use silt_sql::view_forms::{ViewForms, show_hidden_columns};
 use silt_sql::walk::{Tree, walk_mut};
 
 use super::dialect::collectors::are_alike;
@@ -107,6 +107,8 @@ fn keys_as_written(view: &View, catalog: &Catalog) -> Vec<RelationName> {
             return false;
         };
         let mut query = query.clone();
+        let columns = Vec::from_iter(table.schema.visible_columns().iter().map(|column| column.name.as_str()));
+        show_hidden_columns(&mut query, &columns);
         let _ = walk_mut(&mut query, &mut ComputedKeys { table });
         let mut completed = query.clone();
         key_groups::spell_out(&mut completed, &OneTable { table, bindings: &bindings });

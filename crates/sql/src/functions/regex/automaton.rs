@@ -4,9 +4,8 @@
 //! the searches that are sure to be short. Any other steps through the library's NFA here, with all of its live states at once.
 //! So does a search for word boundaries beyond ASCII, where the library has other words than PostgreSQL.
 
-use std::cell::OnceCell;
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use regex_automata::nfa::thompson::{self, NFA, State};
 use regex_automata::util::look::Look;
@@ -32,7 +31,7 @@ pub(super) struct Automaton {
     library: meta::Regex,
     states: usize,
     has_word_boundary: bool,
-    nfa: OnceCell<NFA>,
+    nfa: OnceLock<NFA>,
 }
 
 pub(super) fn too_complex() -> Error {
@@ -46,7 +45,11 @@ impl Automaton {
         let library = library.map_err(|_| too_complex())?;
         let states = library.memory_usage() / STATE_BYTES + 1;
         let has_word_boundary = source.contains(r"\b") || source.contains(r"\B");
-        Ok(Self { source: source.to_owned(), library, states, has_word_boundary, nfa: OnceCell::new() })
+        Ok(Self { source: source.to_owned(), library, states, has_word_boundary, nfa: OnceLock::new() })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.states * STATE_BYTES
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {

@@ -12,9 +12,8 @@
 //!
 //! All of it rests on one question to an automaton: where does its longest match end, from here and within a limit?
 
-use std::cell::OnceCell;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 
 use regex_automata::MatchKind;
 use silt_core::{Error, Result};
@@ -38,19 +37,19 @@ pub(super) struct PatternNode {
     /// `None` if it has no quantifier or alternative.
     pub preference: Option<Preference>,
     pub form: PatternForm,
-    automaton: OnceCell<Automaton>,
+    automaton: OnceLock<Automaton>,
 }
 
 pub(super) enum PatternForm {
     /// It has no groups, so it need not be divided.
     Plain,
-    Group(usize, Rc<PatternNode>),
-    Sequence(Rc<PatternNode>, Rc<PatternNode>),
-    Alternatives(Vec<Rc<PatternNode>>),
+    Group(usize, Arc<PatternNode>),
+    Sequence(Arc<PatternNode>, Arc<PatternNode>),
+    Alternatives(Vec<Arc<PatternNode>>),
     /// Zero or more times. `tails[n]` matches what may follow repetition `n`; the last one serves all later ones.
     Repetition {
-        item: Rc<PatternNode>,
-        tails: Vec<Rc<PatternNode>>,
+        item: Arc<PatternNode>,
+        tails: Vec<Arc<PatternNode>>,
     },
 }
 
@@ -58,15 +57,20 @@ pub(super) enum PatternForm {
 pub(super) type CapturedGroups = Vec<Option<Range<usize>>>;
 
 pub(super) struct Regex {
-    root: Rc<PatternNode>,
+    root: Arc<PatternNode>,
     group_count: usize,
     /// Finds where the earliest match starts, which is the same under Perl's rules.
     searcher: Automaton,
 }
 
 impl Regex {
-    pub(super) fn new(root: Rc<PatternNode>, group_count: usize) -> Result<Self> {
+    pub(super) fn new(root: Arc<PatternNode>, group_count: usize) -> Result<Self> {
         Ok(Self { searcher: Automaton::new(&root.source, MatchKind::LeftmostFirst)?, root, group_count })
+    }
+
+    /// About what it takes once its parts have their automata too. Each group adds one for itself, and one for what follows it.
+    pub(super) fn likely_bytes(&self) -> usize {
+        self.searcher.bytes() * 2 * (1 + self.group_count)
     }
 
     pub(super) fn group_count(&self) -> usize {
@@ -123,8 +127,8 @@ fn check_if_long(text: &str) -> Result<()> {
 }
 
 impl PatternNode {
-    pub(super) fn new(source: String, preference: Option<Preference>, form: PatternForm) -> Rc<Self> {
-        Rc::new(Self { source, preference, form, automaton: OnceCell::new() })
+    pub(super) fn new(source: String, preference: Option<Preference>, form: PatternForm) -> Arc<Self> {
+        Arc::new(Self { source, preference, form, automaton: OnceLock::new() })
     }
 
     pub(super) fn has_groups(&self) -> bool {

@@ -3,16 +3,17 @@
 //! [`syntax`] reads a pattern, and [`matcher`] finds the match that PostgreSQL would find, by asking an [`automaton`].
 
 mod automaton;
+mod kept;
 mod matcher;
 mod syntax;
 
-use std::cell::RefCell;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use self::kept::compiled;
 use self::matcher::Regex;
 use self::syntax::Flags;
 use super::limits::check_size;
@@ -21,24 +22,9 @@ use super::text::{escape_character, int, invalid_argument};
 
 /// The members of the class of letters that words are made of.
 const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
-/// Each thread keeps this many compiled patterns.
-const CACHED_PATTERNS: usize = 8;
-
-fn compiled(pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
-    thread_local!(static CACHE: RefCell<Vec<(String, Flags, Rc<Regex>)>> = const { RefCell::new(Vec::new()) });
-    CACHE.with_borrow_mut(|cache| {
-        if let Some((.., regex)) = cache.iter().find(|(known, its_flags, _)| known == pattern && *its_flags == flags) {
-            return Ok(Rc::clone(regex));
-        }
-        let regex = Rc::new(syntax::parse(pattern, flags)?);
-        cache.truncate(CACHED_PATTERNS - 1);
-        cache.insert(0, (pattern.to_owned(), flags, Rc::clone(&regex)));
-        Ok(regex)
-    })
-}
 
 /// The pattern of a function that does not take the flag `g`. In all of them, the pattern is the second argument.
-fn without_global(row: Row, flags_argument: usize) -> Result<Rc<Regex>> {
+fn without_global(row: Row, flags_argument: usize) -> Result<Arc<Regex>> {
     let flags = Flags::default().with(row.text(flags_argument))?;
     if flags.is_global {
         return Err(invalid_argument("this function does not support the \"global\" option"));

@@ -5,7 +5,7 @@
 //! finite automaton matches them.
 
 use std::ops::RangeInclusive;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -79,7 +79,7 @@ fn invalid(reason: &str) -> Error {
     Error::invalid(SqlState::INVALID_REGEX, format!("invalid regular expression: {reason}"))
 }
 
-fn plain(source: impl Into<String>) -> Rc<PatternNode> {
+fn plain(source: impl Into<String>) -> Arc<PatternNode> {
     PatternNode::new(source.into(), None, PatternForm::Plain)
 }
 
@@ -122,7 +122,7 @@ impl PatternParser<'_> {
         u32::from_str_radix(digits, radix).ok()
     }
 
-    fn node(&mut self, source: String, preference: Option<Preference>, form: PatternForm) -> Result<Rc<PatternNode>> {
+    fn node(&mut self, source: String, preference: Option<Preference>, form: PatternForm) -> Result<Arc<PatternNode>> {
         self.source_bytes += source.len();
         if self.source_bytes > MAX_SOURCE_BYTES {
             Err(too_complex())
@@ -183,7 +183,7 @@ impl PatternParser<'_> {
         }
     }
 
-    fn alternatives(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
+    fn alternatives(&mut self, nesting: usize) -> Result<Arc<PatternNode>> {
         if nesting > MAX_NESTING || self.group_count > MAX_GROUPS {
             return Err(too_complex());
         }
@@ -203,7 +203,7 @@ impl PatternParser<'_> {
         self.node(source, Some(Preference::Longest), form)
     }
 
-    fn branch(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
+    fn branch(&mut self, nesting: usize) -> Result<Arc<PatternNode>> {
         // Neighbours without groups choose their span together, unless their preferences clash.
         let mut parts = Vec::new();
         let mut joined = String::new();
@@ -235,7 +235,7 @@ impl PatternParser<'_> {
         Ok(branch)
     }
 
-    fn sequence(&mut self, first: Rc<PatternNode>, rest: Rc<PatternNode>) -> Result<Rc<PatternNode>> {
+    fn sequence(&mut self, first: Arc<PatternNode>, rest: Arc<PatternNode>) -> Result<Arc<PatternNode>> {
         let source = format!("{}{}", first.source, rest.source);
         let preference = first.preference.or(rest.preference);
         let form = if first.has_groups() || rest.has_groups() {
@@ -251,7 +251,7 @@ impl PatternParser<'_> {
     }
 
     /// A constraint, or an atom and its quantifier.
-    fn piece(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
+    fn piece(&mut self, nesting: usize) -> Result<Arc<PatternNode>> {
         if self.starts_quantifier() {
             return Err(invalid("quantifier operand invalid"));
         }
@@ -277,7 +277,7 @@ impl PatternParser<'_> {
         if self.starts_quantifier() { self.quantified(atom) } else { Ok(atom) }
     }
 
-    fn parentheses(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
+    fn parentheses(&mut self, nesting: usize) -> Result<Arc<PatternNode>> {
         let captures = !self.skip("?:");
         self.group_count += usize::from(captures);
         let number = self.group_count;
@@ -292,7 +292,7 @@ impl PatternParser<'_> {
         }
     }
 
-    fn quantified(&mut self, atom: Rc<PatternNode>) -> Result<Rc<PatternNode>> {
+    fn quantified(&mut self, atom: Arc<PatternNode>) -> Result<Arc<PatternNode>> {
         self.quantifier_count += 1;
         if self.quantifier_count > MAX_QUANTIFIERS {
             return Err(too_complex());
@@ -331,13 +331,13 @@ impl PatternParser<'_> {
             (1.., _) => {
                 let earlier =
                     self.node(repeated(least - 1, most.map(|most| most - 1)), preference, PatternForm::Plain)?;
-                self.node(repeated(least, most), preference, PatternForm::Sequence(earlier, Rc::clone(&atom)))
+                self.node(repeated(least, most), preference, PatternForm::Sequence(earlier, Arc::clone(&atom)))
             }
             (0, _) => {
                 let limits = most.map_or(vec![None], |most| (0..most).rev().map(Some).collect());
                 let tails = limits.into_iter().map(|most| self.node(repeated(0, most), None, PatternForm::Plain));
                 let tails = tails.collect::<Result<_>>()?;
-                self.node(repeated(0, most), preference, PatternForm::Repetition { item: Rc::clone(&atom), tails })
+                self.node(repeated(0, most), preference, PatternForm::Repetition { item: Arc::clone(&atom), tails })
             }
         }
     }
