@@ -607,6 +607,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Y-62: A column that takes the name of its dropped neighbor shows that one's values](bugs/y-62-name-of-a-dropped-neighbor.md)
 - [A-393 to A-397: Kafka mirrors across the upgrade](bugs/a-393-kafka-mirrors-across-the-upgrade.md)
 - [A-760: A Kafka mirror that `1cfe6aed` made stays wrong with no `error`](bugs/a-760-warnings-of-upgraded-kafka-mirrors.md)
+- [A-860: A `TRUNCATE` of one table of a shared topic empties the mirror](bugs/a-860-a-truncate-among-unknown-tables.md)
+- [A-861: A repeated snapshot is missed if the topic was empty at the upgrade](bugs/a-861-a-snapshot-after-an-empty-topic.md)
+- [A-862: A column returns unnoticed across the upgrade](bugs/a-862-a-return-across-the-upgrade.md)
+- [A-863: Two false alarms of an upgraded Kafka mirror](bugs/a-863-false-alarms-after-the-upgrade.md)
+- [A-864: A whole snapshot does not end a warning if Kafka deletes its first rows](bugs/a-864-a-snapshot-that-kafka-trims.md)
+- [A-865: Repeats from before a doubt count as mended rows](bugs/a-865-repeats-count-as-mended-rows.md)
+- [A-866: An upgraded mirror turns the text '007' into 7](bugs/a-866-a-text-after-an-empty-topic.md)
 - [Y-57: A snapshot that goes on from its last try empties the table](bugs/y-57-a-resumed-snapshot.md)
 - [Y-58: A column that is added amid a transaction's writes raises a false alarm](bugs/y-58-a-column-amid-a-transaction.md)
 - [A-420 to A-429: gaps and false alarms in a Kafka source's warnings](bugs/a-420-gaps-in-kafka-warnings.md)

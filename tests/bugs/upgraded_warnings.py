@@ -80,8 +80,8 @@ def expire(broker, topic):
 
 
 @contextlib.contextmanager
-def upgraded(expired=None):
-    with before_the_upgrade(FIXTURE) as (broker, cluster):
+def upgraded(expired=None, fixture=FIXTURE):
+    with before_the_upgrade(fixture) as (broker, cluster):
         if expired:
             expire(broker, f"db.public.{expired}")
         with cluster:

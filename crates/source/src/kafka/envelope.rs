@@ -112,7 +112,8 @@ impl TopicReader {
     pub fn stamp(&mut self, record: &KafkaRecord) -> RecordStamp {
         let key = record.key.as_deref().and_then(|key| self.key_hash(key));
         let payload = self.divide(record.value.as_deref().unwrap_or(b"null")).ok();
-        payload.and_then(|(_, it)| RecordStamp::read(it, key, &self.table.topic.resets_at_micros)).unwrap_or_default()
+        let topic = &self.table.topic;
+        payload.and_then(|(_, it)| RecordStamp::read(it, key, &topic.name, &topic.resets_at_micros)).unwrap_or_default()
     }
 
     /// It leaves out the schema, which changes when a key is widened.

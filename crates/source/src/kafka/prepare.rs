@@ -149,7 +149,8 @@ pub(super) async fn readers(
         }
         let is_upgraded = has_passed_records && own.iter().all(|it| it.committed.witness.is_none());
         if is_upgraded && topic.columns.is_empty() {
-            upgrade::learn_types(run, cluster, own).await?;
+            let is_new = topic.has_all_rows || stored.contains_key(&had_rows_name(table.target()));
+            upgrade::learn_types(run, cluster, own, is_new).await?;
         }
         if has_passed_records && own.iter().any(|it| it.committed.whole_at == UnixMillis(0)) {
             upgrade::learn_times(cluster, &table.origin, own, run.now()).await?;
@@ -159,6 +160,7 @@ pub(super) async fn readers(
             partitions: own.len(),
             has_passed_records,
             has_all_rows: topic.has_all_rows && topic.skipped.is_empty(),
+            may_have_older_rows: !topic.has_all_rows,
             truncation: topic.truncation,
             recent_keys,
         };

@@ -59,6 +59,35 @@ pub(super) struct RecordStamp {
     pub is_of_one_read: bool,
     /// Whether it is its table's last row in such a snapshot.
     pub ends_snapshot: bool,
+    /// It is set only for a `TRUNCATE`.
+    pub topic_naming: TopicNaming,
+}
+
+/// How far a topic's name is that of a record's table.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum TopicNaming {
+    /// It ends with the table's schema and name, as when nothing routes the records.
+    Qualified,
+    /// It has the table's name, which shards may share.
+    Unqualified,
+    #[default]
+    Unrelated,
+}
+
+impl TopicNaming {
+    fn of(topic: &str, source: &EnvelopeSource) -> Self {
+        // Debezium replaces the characters that Kafka refuses, and its delimiter is a setting.
+        let plain = |name: &str| name.replace(|it: char| !it.is_ascii_alphanumeric(), "").to_ascii_lowercase();
+        let schema = if source.schema.0.is_some() { source.schema } else { source.db };
+        let (topic, table) = (plain(topic), plain(source.table.text()));
+        if source.table.0.is_none() || topic.ends_with(&(plain(schema.text()) + &table)) {
+            Self::Qualified
+        } else if topic.contains(&table) {
+            Self::Unqualified
+        } else {
+            Self::Unrelated
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -129,7 +158,7 @@ fn micros(micros: Option<i64>, millis: Option<i64>) -> u64 {
 
 impl RecordStamp {
     /// Returns `None` if the payload is not Debezium's.
-    pub fn read(payload: &str, key: Option<u64>, resets_at_micros: &[u64]) -> Option<Self> {
+    pub fn read(payload: &str, key: Option<u64>, topic: &str, resets_at_micros: &[u64]) -> Option<Self> {
         let Some(StampedEnvelope { op, after, source, ts_ms, ts_us }) = parse(payload).ok()? else {
             return Some(Self { kind: RecordKind::Tombstone, key, ..Self::default() });
         };
@@ -173,6 +202,11 @@ impl RecordStamp {
         let table = digest([source.name, source.db, source.schema, source.table].map(|it| it.text().as_bytes()));
         Some(Self {
             kind,
+            topic_naming: if kind == RecordKind::Truncate {
+                TopicNaming::of(topic, &source)
+            } else {
+                TopicNaming::default()
+            },
             key,
             version,
             fingerprint,

@@ -1,11 +1,11 @@
 //! A release before data version 17 noted little but its offsets. The rest is learned from the records that it took.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use silt_core::catalog::OriginTable;
-use silt_core::{Result, UnixMillis};
+use silt_core::{ColumnType, Result, UnixMillis};
 
 use super::batches::KafkaRecord;
 use super::cluster::{EARLIEST, KafkaCluster};
@@ -22,15 +22,19 @@ use crate::run::SourceRun;
 const SAMPLED_OFFSETS: i64 = 200;
 
 /// A release before data version 17 did not note which types a user had chosen. The first and last records that it took tell that.
+/// A table that `is_new` has only begun after the records that Kafka has deleted.
 pub(super) async fn learn_types(
     run: &mut SourceRun,
     cluster: &mut KafkaCluster,
     readers: &[PartitionReader],
+    is_new: bool,
 ) -> Result<()> {
     let place = readers[0].place;
     let known = run.source.tables[place].origin.clone();
     let mut learned = OriginTable::clone(&known);
+    let mut has_records = false;
     let mut learn = |_, record: &KafkaRecord| {
+        has_records = true;
         if let Some(declared) = DeclaredColumn::of_record(record) {
             shapes::note_types(&mut learned, &declared);
         }
@@ -43,6 +47,13 @@ pub(super) async fn learn_types(
     });
     samples::visit(cluster, &known, heads.collect(), &mut learn).await?;
     samples::visit(cluster, &known, samples::tails(readers, SAMPLED_OFFSETS), learn).await?;
+    if !has_records && !is_new {
+        // Other types are often chosen for what Debezium sends as text, but an integer hardly ever is.
+        shapes::note_types(&mut learned, &[]);
+        for (column, history) in learned.columns.iter().zip(&mut learned.topic.columns) {
+            history.follows_type |= column.held_as.widens_to(ColumnType::BigInt);
+        }
+    }
     if learned == *known { Ok(()) } else { redescribe(run, place, |origin| *origin = learned, []).await }
 }
 
@@ -76,13 +87,19 @@ pub(super) async fn learn_last_records(
     let mut records = TopicReader::new(table, &run.source.options);
     let mut latest = BTreeMap::<u32, (RecordStamp, Vec<DeclaredColumn>)>::new();
     let mut last_sent = (0, 0);
+    let mut in_changes = BTreeSet::new();
+    let place_of = |sent: &DeclaredColumn| table.columns.iter().position(|it| it.name == sent.name);
     let keep_latest = |_, record: &KafkaRecord| {
         let stamp = records.stamp(record);
         if matches!(stamp.kind, RecordKind::Upsert | RecordKind::Delete) {
             last_sent = last_sent.max((record.unix_millis, record.task_run.unwrap_or(0)));
+            let declared = DeclaredColumn::of_record(record).unwrap_or_default();
+            if !stamp.version.is_snapshot {
+                in_changes.extend(declared.iter().filter_map(place_of).map(|column| (stamp.table, column)));
+            }
             let last = latest.get(&stamp.table);
             if last.is_none_or(|(last, _)| compare_at_best(&stamp.version, &last.version) != Ordering::Less) {
-                latest.insert(stamp.table, (stamp, DeclaredColumn::of_record(record).unwrap_or_default()));
+                latest.insert(stamp.table, (stamp, declared));
             }
         }
         ControlFlow::Continue(())
@@ -100,8 +117,8 @@ pub(super) async fn learn_last_records(
             former.push(at);
         }
     }
-    let place_of = |sent: &DeclaredColumn| table.columns.iter().position(|it| it.name == sent.name);
     let last_records = latest.values().map(|(stamp, declared)| (stamp, declared.iter().filter_map(place_of).collect()));
     columns.go_on_from(table, last_records.collect(), &former);
+    in_changes.into_iter().for_each(|(table, column)| columns.note_earlier_change(table, column));
     Ok(())
 }

@@ -29,8 +29,8 @@ use self::recent::RecentKeys;
 use super::partition::PartitionReader;
 use super::position::PutOffChanges;
 use super::stamp::{
-    RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres, may_be_the_rest,
-    precedes, sort_key,
+    RecordKind, RecordStamp, TopicNaming, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres,
+    may_be_the_rest, precedes, sort_key,
 };
 use crate::run::cannot_follow;
 
@@ -119,6 +119,7 @@ pub(super) struct TakenChanges {
     /// The partitions' marks at the recall. What that read may have been repeats, so it proves no earlier change to be new.
     recalled_marks: Vec<ChangeVersion>,
     has_all_rows: bool,
+    may_have_older_rows: bool,
     /// Whether it has taken records and has no marks, as after an upgrade.
     lacks_marks: bool,
     /// The `TRUNCATE` that this copy starts from, until that has been reached.
@@ -130,6 +131,8 @@ pub(super) struct TopicFacts {
     pub has_passed_records: bool,
     /// Whether all the table's rows are from the topic, and none of its records is skipped.
     pub has_all_rows: bool,
+    /// Whether the table may have rows from before its marks, as after an upgrade.
+    pub may_have_older_rows: bool,
     pub truncation: Option<ChangeVersion>,
     pub recent_keys: usize,
 }
@@ -168,6 +171,7 @@ impl TakenChanges {
             recent,
             found: BTreeMap::new(),
             has_all_rows: facts.has_all_rows,
+            may_have_older_rows: facts.may_have_older_rows,
             recalled_marks: Vec::new(),
             may_recall: facts.has_passed_records,
             lacks_marks: facts.has_passed_records && marks.is_empty(),
@@ -262,7 +266,7 @@ impl TakenChanges {
             }
         }
         Ok(match stamp.key {
-            _ if stamp.kind == RecordKind::Truncate && self.has_other_tables(stamp) => RecordVerdict::PartialTruncate,
+            _ if stamp.kind == RecordKind::Truncate && self.may_be_partial(stamp) => RecordVerdict::PartialTruncate,
             _ if stamp.kind == RecordKind::Truncate => self.judge_truncate(version),
             _ if version.is_snapshot && self.restarts_snapshot(stamp) => RecordVerdict::SnapshotRestarts,
             Some(key) if version.is_snapshot => self.judge_snapshot_row(key, version, own),
@@ -278,6 +282,23 @@ impl TakenChanges {
 
     pub fn has_other_tables(&self, stamp: &RecordStamp) -> bool {
         self.marks_of(TABLES).any(|it| it.log != stamp.table)
+    }
+
+    /// Whether the mirror may have rows that this `TRUNCATE` leaves. No mark tells which tables sent its older rows.
+    fn may_be_partial(&self, stamp: &RecordStamp) -> bool {
+        if self.has_other_tables(stamp) {
+            return true;
+        }
+        let at_micros = stamp.version.changed_at_micros;
+        let knows_senders = !self.may_have_older_rows || self.marks_of(TRUNCATES).next().is_some();
+        let is_last_of_several = |own: &Mark| {
+            own.latest_micros < at_micros
+                && self.marks.get(&(PARTIAL_TRUNCATES, 0)).is_some_and(|it| it.latest_micros == at_micros)
+        };
+        let own = self.marks.get(&(TABLES, stamp.table));
+        !(knows_senders
+            || stamp.topic_naming == TopicNaming::Qualified
+            || own.is_some_and(|own| stamp.topic_naming == TopicNaming::Unqualified || is_last_of_several(own)))
     }
 
     /// That of the record's key, if it is recent.
@@ -437,7 +458,8 @@ impl TakenChanges {
         if self.marks.get(&(TABLES, stamp.table)).is_some_and(|mark| mark.latest_micros < at_micros) {
             self.remove_marks(|of| of == (TABLES, stamp.table));
         }
-        self.set_flag(PARTIAL_TRUNCATES);
+        self.marks.entry((PARTIAL_TRUNCATES, 0)).or_default().latest_micros = at_micros.max(1);
+        self.uncommitted.insert((PARTIAL_TRUNCATES, 0));
     }
 
     pub fn has_namesakes(&self) -> bool {

@@ -20,8 +20,11 @@ impl TakenChanges {
     pub fn may_begin_anew(&self, stamp: &RecordStamp, is_of_new_task_run: bool) -> bool {
         let has_changes = self.latest_micros.contains_key(&stamp.version.log);
         let lacks_position = if is_postgres(&stamp.version) { stamp.is_understated } else { !has_changes };
+        // Kafka may have deleted the earlier snapshot before the upgrade.
+        let follows_unknown_one = self.may_have_older_rows && self.marks_of(SNAPSHOTS).next().is_none();
         stamp.is_of_one_read
             && (is_of_new_task_run
+                || (stamp.is_understated && follows_unknown_one)
                 || (lacks_position && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))))
     }
 

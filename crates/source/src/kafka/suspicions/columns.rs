@@ -118,6 +118,14 @@ impl ColumnSuspicions {
         self.has_news = true;
     }
 
+    /// A change from before the table's last record, or that itself, had the column.
+    pub fn note_earlier_change(&mut self, table: u32, column: usize) {
+        let signs = self.tables.get_mut(&table).and_then(|it| it.signs.get_mut(column));
+        if let Some(signs) = signs.filter(|it| **it != 0) {
+            *signs |= sign::SEEN_IN_CHANGES | if *signs & sign::GONE != 0 { sign::DROPPED } else { 0 };
+        }
+    }
+
     /// The columns of its first record may have been there all along.
     fn take_unknown_table(&mut self, sent: &[usize]) -> Option<SendingTable> {
         let mut own = self.tables.remove(&UNKNOWN_TABLE)?;

@@ -42,6 +42,10 @@ pub(in crate::kafka) struct RowCensus {
     /// Changes, and the rows of other snapshots.
     other_records: u64,
     has_ended: bool,
+    /// The rows of the latest snapshot of one reading, less the deletes since. It is not stored, so it may be too low.
+    sure_rows: u64,
+    /// Whether that snapshot may have more.
+    is_reading: bool,
     /// Whether `unsent_rows` may have changed since they were counted.
     pub is_due: bool,
     pub unsent_rows: u64,
@@ -63,6 +67,8 @@ impl RowCensus {
             rows,
             other_records,
             has_ended: ended > 0,
+            sure_rows: 0,
+            is_reading: false,
             is_due: due > 0,
             unsent_rows,
             task_run,
@@ -143,6 +149,12 @@ impl RowCensus {
         if !self.has_begun() {
             return;
         }
+        if version.is_snapshot && stamp.is_of_one_read {
+            self.sure_rows = if self.is_reading && self.has(stamp) { self.sure_rows + 1 } else { 1 };
+            self.is_reading = !stamp.ends_snapshot;
+        } else if stamp.kind != RecordKind::Upsert {
+            self.sure_rows = self.sure_rows.saturating_sub(1);
+        }
         if version.is_snapshot && !self.has(stamp) {
             self.reading_micros = read_at_micros(version);
         }
@@ -220,7 +232,8 @@ impl RowCensus {
             };
             samples::visit(cluster, table, ranges(), count_unchanged).await?;
         }
-        Ok(Some(rows + latest.values().filter(|(_, kind)| *kind == RecordKind::Upsert).count() as u64))
+        rows += latest.values().filter(|(_, kind)| *kind == RecordKind::Upsert).count() as u64;
+        Ok(Some(if is_kept { rows } else { rows.max(self.sure_rows) }))
     }
 }
 
