@@ -451,6 +451,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-742: A failed `silt load --create` displaces the dropped table of that name](bugs/a-742-a-failed-load-displaces-a-dropped-table.md)
 - [A-744: A table that is undropped after a restore gives the values of lost transactions](bugs/a-744-an-undrop-after-a-restore.md)
 - [A-745: `UNDROP` does not join a staging table that was restored or restarted meanwhile](bugs/a-745-a-restarted-borrower.md)
+- [A-840: A swap that drops the old table and calls `setval` parts the new one from its staging table](bugs/a-840-a-swap-that-calls-setval.md)
+- [A-841: A swap that first drops the last old table parts the new one from its staging table](bugs/a-841-a-nightly-swap.md)
+- [A-842: A table that is given an heir is parted from its own copies](bugs/a-842-a-copy-of-a-copy.md)
+- [A-843: `UNDROP` of the table from before a swap takes the live table's sequence](bugs/a-843-undrop-after-a-swap.md)
+- [A-844: A driver's lone `ALTER SYSTEM` or export gets the warning `25001`](bugs/a-844-a-warning-for-a-lone-statement.md)
+- [A-845: A repeatable clone lacks a column that was dropped after its snapshot](bugs/a-845-a-repeatable-clone-of-a-dropped-column.md)
+- [A-846: A staging table from before the upgrade is parted from a table that is rebuilt after it](bugs/a-846-a-staging-table-of-the-release.md)
 - [H-49: `UNDROP` fails in the transaction that renames its schema](bugs/h-49-an-undrop-beside-its-schemas-rename.md)
 - [A-701: A clone of many files passes the budget of their list](bugs/a-701-a-clone-in-pieces.md)
 - [A-702: `RESTORE TABLE` is refused if its table has over half of the list of files](bugs/a-702-a-restore-beside-its-own-files.md)

@@ -97,3 +97,16 @@ def a_list_of_sessions_says_which_node_it_lacks():
             for node in *log, silent:
                 cluster.signal(node, signal.SIGCONT)
         assert any(silent["name"] in message for message in told), f"a session was left out, and the client was told {told}"
+
+
+@case
+def a_lone_alter_system_of_a_driver_gets_no_warning():
+    """A-844"""
+    with Cluster() as cluster:
+        db, codes = cluster.connect(), []
+        db.add_notice_handler(lambda notice: codes.append(notice.sqlstate))
+        db.execute("ALTER SYSTEM SET folding = on", binary=True)
+        assert not codes, f"a lone statement outside any transaction got the warnings {codes}"
+        db.execute("BEGIN")
+        db.execute("ALTER SYSTEM SET folding = on", binary=True)
+        assert codes == ["25001"], f"one in a block got the warnings {codes}"

@@ -55,18 +55,28 @@ def a_table_is_undropped_in_the_transaction_that_renames_its_schema():
     check_undo([*drop, rename_first, "INSERT INTO b.t VALUES (3)", "DROP TABLE b.t", rename_last, "ALTER TABLE c.t SET SCHEMA public"], [1, 2, 3])
 
 
-@case
-def a_repeatable_clone_has_what_a_repeatable_query_has():
-    """H-50"""
+def check_repeatable_clone(*migration):
     with Cluster(*SMALL) as cluster:
         reader, cloner, other = (cluster.connect() for _ in range(3))
         run(other, "CREATE TABLE t (k INT PRIMARY KEY, v INT)", "INSERT INTO t VALUES (1, 1)")
         run(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1")
         run(cloner, "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TABLE first (k INT)")
-        run(other, "ALTER TABLE t DROP v", "ALTER TABLE t ADD v INT DEFAULT 7")
+        run(other, *migration)
         said = outcome(cloner, "CREATE TABLE c CLONE t; COMMIT")
         read, cloned = outcome(reader, "SELECT * FROM t"), outcome(other, "SELECT * FROM c")
         assert said == "40001" or cloned == read, f"the query gave {read}, and the clone has {cloned}"
+
+
+@case
+def a_repeatable_clone_has_what_a_repeatable_query_has():
+    """H-50"""
+    check_repeatable_clone("ALTER TABLE t DROP v", "ALTER TABLE t ADD v INT DEFAULT 7")
+
+
+@case
+def a_repeatable_clone_has_a_column_that_was_dropped_since():
+    """A-845"""
+    check_repeatable_clone("ALTER TABLE t DROP v")
 
 
 @case

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::error::SqlState;
-use silt_core::{ColumnId, ColumnType, Error, ErrorKind, RelationName, Result, Sequence, SequenceId, TableId};
+use silt_core::{Column, ColumnId, ColumnType, Error, ErrorKind, RelationName, Result, Sequence, SequenceId, TableId};
 use silt_log::{LogClient, Maintenance, Op};
 use tokio::time::Instant;
 
@@ -187,6 +187,8 @@ pub struct PrivateSequences {
     ranges: BTreeMap<(TableId, SequenceId), Arc<FreeRange>>,
     /// The columns that share one of these, and have taken values from it.
     borrowers: BTreeSet<(TableId, ColumnId)>,
+    /// Those that restart a column's numbering.
+    renumberings: Mutex<BTreeSet<SequenceId>>,
 }
 
 impl PrivateSequences {
@@ -199,6 +201,14 @@ impl PrivateSequences {
     /// How many values of a sequence have been used, if it is one of these.
     pub fn used(&self, table: TableId, sequence: SequenceId) -> Option<u64> {
         Some(self.ranges.get(&(table, sequence))?.ordinals.lock().start)
+    }
+
+    pub fn note_renumbering(&self, sequence: SequenceId) {
+        self.renumberings.lock().insert(sequence);
+    }
+
+    pub fn has_renumbered(&self, column: &Column) -> bool {
+        column.sequence().is_some_and(|sequence| self.renumberings.lock().contains(&sequence.id))
     }
 
     pub fn note_borrower(&mut self, table: TableId, column: ColumnId) {

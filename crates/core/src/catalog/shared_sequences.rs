@@ -7,6 +7,7 @@
 //! a borrower that has the name of another's original is that one's *heir*, and lends to it from then on.
 //!
 //! `UNDROP` makes a table with a new id, so it must join the two again. The lender then skips what its borrowers gave meanwhile.
+//! If one of them was swapped in for it, it becomes that one's borrower instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -46,7 +47,8 @@ impl Catalog {
         let mut changed = BTreeMap::new();
         for (column, own) in returned.schema.columns.iter().filter_map(|it| Some((it.id, *it.sequence()?))) {
             let giver = own.lender.and_then(|lender| self.giver_after(lender));
-            let heir = self.heir_for(returned, &own).filter(|_| giver.is_none());
+            let heir = self.heir_for(returned, &own).or_else(|| self.replacement_of(returned, column, lineage));
+            let heir = heir.filter(|_| giver.is_none());
             let giver = giver.or(heir);
             let lender = Some(giver.map_or((returned.id, column), |(table, lent)| (table.id, lent.id)));
             let mut lenders = BTreeSet::from_iter(lineage.dropped_as.iter().map(|&id| Some((id, column))));
@@ -55,7 +57,11 @@ impl Catalog {
             let mut found = usize::MAX;
             while std::mem::replace(&mut found, lenders.len()) != found {
                 for (borrower, its_column, its) in self.borrowing_columns() {
-                    if lenders.contains(&its.lender) && lenders.insert(Some((borrower.id, its_column.id))) {
+                    // One that was widened, and has left this one's range, could give no more values with it.
+                    let is_beyond = its.max > own.max && borrower.next_value(its) > own.max.into();
+                    if lenders.contains(&its.lender) && is_beyond && giver.is_none() && self.owns_sequence(its_column) {
+                        first = own.further(first, i128::from(own.max) + 1);
+                    } else if lenders.contains(&its.lender) && lenders.insert(Some((borrower.id, its_column.id))) {
                         (first, were_apart) = (own.further(first, borrower.next_value(its)), true);
                         changed.insert((borrower.id, its_column.id), Sequence { lender, ..renewed(its, &own, first) });
                     }
@@ -96,6 +102,21 @@ impl Catalog {
         self.may_borrow(returned, heir).then(|| (&self.tables[&heir.id], lent))
     }
 
+    /// The borrower that was swapped in for a returning lender. It keeps its sequence, and lends to that one too.
+    fn replacement_of(
+        &self,
+        returned: &Table,
+        lent: ColumnId,
+        lineage: &TableLineage,
+    ) -> Option<(&Arc<Table>, &Column)> {
+        let (heir, column, _) = self.borrowing_columns().find(|(table, _, its)| {
+            its.lender.is_some_and(|(id, column)| column == lent && lineage.dropped_as.contains(&id))
+                && !table.name.is_temporary()
+                && Some(table.name_digest()) == its.original
+        })?;
+        self.may_borrow(returned, heir).then(|| (&self.tables[&heir.id], column))
+    }
+
     fn may_borrow(&self, table: &Table, lender: &Table) -> bool {
         let owner = self.access.relation(&table.name).owner;
         self.access.check_named(owner, &lender.name, Privileges::INSERT).is_ok()
@@ -111,26 +132,49 @@ impl Catalog {
 
     /// The edits by which the borrowers of a lender that has gone stay with their heirs. `before` is the catalog before the commit.
     pub fn appoint_heirs(&self, before: &Catalog) -> Vec<Edit> {
-        let mut bereft = BTreeMap::<_, Vec<_>>::new();
-        for it in self.borrowing_columns().filter(|(_, column, _)| self.owns_sequence(column)) {
-            bereft.entry(it.2.lender).or_default().push(it);
-        }
         let is_renamed = |table: &Table| before.tables.get(&table.id).is_some_and(|it| it.name != table.name);
+        // A copy from before data version 17 learns its original's name when that gives it up.
         let mut changed = BTreeMap::new();
+        for (table, column, own) in self.borrowing_columns().filter(|it| it.2.original.is_none()) {
+            if let Some((lender, _)) = before.lender_of(column)
+                && self.lender_of(column).is_none_or(|(now, _)| is_renamed(now))
+            {
+                changed.insert((table.id, column.id), Sequence { original: Some(lender.name_digest()), ..*own });
+            }
+        }
+        let named = changed.clone();
+        let (mut bereft, mut followers) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for (table, column, own) in self.borrowing_columns() {
+            let it = (table, column, named.get(&(table.id, column.id)).unwrap_or(own));
+            if self.owns_sequence(column) {
+                // Between two drops, a transaction may have copied a table that was a borrower when it began.
+                let shared = before.lender_of(column).and_then(|(_, lent)| before.lender_of(lent));
+                bereft.entry(shared.map(|(table, lent)| (table.id, lent.id)).or(own.lender)).or_default().push(it);
+            } else {
+                followers.entry(own.lender).or_default().push(it);
+            }
+        }
         for columns in bereft.values() {
             let was_sharing = before.lender_of(columns[0].1).is_some();
             if !was_sharing && !columns.iter().any(|(table, ..)| is_renamed(table)) {
                 continue;
             }
-            for (&(table, column, own), (heir, lent, shared)) in columns.iter().zip(heirs(columns)) {
+            let heirs = heirs(columns, Some(before).filter(|_| was_sharing));
+            for (&(table, column, own), (heir, lent, shared)) in columns.iter().zip(heirs) {
                 if heir.id == table.id || !(was_sharing || is_renamed(heir)) || !self.may_borrow(table, heir) {
                     continue;
                 }
-                changed.insert((table.id, column.id), Sequence { lender: Some((heir.id, lent.id)), ..*own });
-                if !was_sharing {
+                let followers = followers.get(&Some((table.id, column.id)));
+                for (table, column, own) in followers.into_iter().flatten().chain([&(table, column, own)]) {
+                    changed.insert((table.id, column.id), Sequence { lender: Some((heir.id, lent.id)), ..**own });
+                }
+                // Its own sequence may have given values.
+                if !was_sharing || followers.is_some() {
                     let renewal = renewed(shared, own, heir.next_value(shared));
-                    let shared = changed.entry((heir.id, lent.id)).or_insert(renewal);
-                    shared.first = shared.further(shared.first, table.next_value(own));
+                    let is_renewed = |it: &&Sequence| it.id != shared.id;
+                    let renewal = *changed.get(&(heir.id, lent.id)).filter(is_renewed).unwrap_or(&renewal);
+                    let first = shared.further(renewal.first, table.next_value(own));
+                    changed.insert((heir.id, lent.id), Sequence { first, ..renewal });
                 }
             }
         }
@@ -211,10 +255,11 @@ impl Table {
     }
 }
 
-/// The heir of each of one lender's borrowers. It is its own if it has none.
-fn heirs<'a>(columns: &[BorrowingColumn<'a>]) -> impl Iterator<Item = BorrowingColumn<'a>> {
+/// The heir of each of one lender's borrowers. It is its own if it has none. A name that none has now counts if one had it `before`.
+fn heirs<'a>(columns: &[BorrowingColumn<'a>], before: Option<&Catalog>) -> impl Iterator<Item = BorrowingColumn<'a>> {
     let lasting = columns.iter().filter(|(table, ..)| !table.name.is_temporary());
-    let named = BTreeMap::from_iter(lasting.map(|&it| (Some(it.0.name_digest()), it)));
+    let formerly = lasting.clone().filter_map(|&it| Some((Some(before?.tables.get(&it.0.id)?.name_digest()), it)));
+    let named = BTreeMap::from_iter(formerly.chain(lasting.map(|&it| (Some(it.0.name_digest()), it))));
     let swapped_in = named.iter().find(|(name, it)| **name == it.2.original).map(|(_, &it)| it);
     columns.iter().map(move |&own| {
         // Its original may be a copy in turn, and names that were exchanged may lead in a circle.

@@ -215,14 +215,16 @@ impl Session {
         if portal.outcome.is_some() {
             return Ok(());
         }
-        // Some statements depend on whether `Sync` comes next: a write can then commit as it runs, and a `SET LOCAL` or
-        // a `LOCK` has no effect. Waiting for the next message delays nothing, because the client gets no answer before
-        // it sends that message.
+        // Some statements depend on whether `Sync` comes next: a write can then commit as it runs, a `SET LOCAL` or
+        // a `LOCK` has no effect, and no rollback can follow an export. Waiting for the next message delays nothing,
+        // because the client gets no answer before it sends that message.
         let depends_on_position = matches!(
             self.underlying(&portal.prepared)?.statement,
             Statement::Write(_)
                 | Statement::Command(_)
                 | Statement::Load(_)
+                | Statement::CopyOut(_)
+                | Statement::AlterSystem { .. }
                 | Statement::Checkpoint
                 | Statement::DiscardAll
                 | Statement::DiscardTemporary

@@ -86,10 +86,10 @@ pub(crate) fn renumber(workspace: &Workspace, table: &Table, column: &Column, fi
 
 fn renumbering(workspace: &Workspace, column: &Column, first: i128) -> Alteration {
     let old = column.sequence().expect("only a column with a sequence is renumbered");
-    // A lender that has been dropped finds its borrowers by this, if it is undropped.
-    let lender = old.lender.filter(|_| !workspace.has_lender(column));
-    let default = ColumnDefault::Sequence(Sequence { id: new_id(workspace), first, lender, ..*old });
-    Alteration::SetDefault { name: column.name.clone(), default }
+    // It still names a lender that has been dropped. An heir and `UNDROP` find the borrowers by that.
+    let new = Sequence { id: new_id(workspace), first, ..*old };
+    workspace.note_renumbering(&new);
+    Alteration::SetDefault { name: column.name.clone(), default: ColumnDefault::Sequence(new) }
 }
 
 /// `ALTER COLUMN … RESTART [WITH value]`, where the value comes as a `START` option.

@@ -188,7 +188,7 @@ impl PastStatement<'_> {
                 }
                 if self.workspace.repeated_snapshot().is_some()
                     && !self.workspace.is_lone()
-                    && (seen.is_some_and(|seen| has_replaced_a_column(&named.schema, &seen.schema))
+                    && (seen.is_some_and(|seen| has_lost_a_column(&named.schema, &seen.schema))
                         || self.loader.context.log.snapshot().await?.last_write(table.id) > read_at)
                 {
                     let message =
@@ -469,9 +469,10 @@ impl PastStatement<'_> {
     }
 }
 
-/// Whether a name means one column in the `old` schema, and another in the `new`.
-fn has_replaced_a_column(new: &Schema, old: &Schema) -> bool {
-    old.visible_columns().iter().any(|old| new.column_named(&old.name).is_some_and(|new| new.id != old.id))
+/// Whether a column of the `old` schema is gone from the `new`, or its name means another there.
+fn has_lost_a_column(new: &Schema, old: &Schema) -> bool {
+    let is_replaced = |old: &Column| new.column_named(&old.name).is_some_and(|new| new.id != old.id);
+    old.visible_columns().iter().any(|old| new.column(old.id).is_none() || is_replaced(old))
 }
 
 /// Whether every row of a table with the `old` schema is a valid one of the `new`, and means the same.

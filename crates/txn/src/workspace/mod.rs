@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::catalog::{Catalog, SearchPath, Table, TaskClaim, TemporarySchema};
 use silt_core::names::WrittenName;
-use silt_core::{Column, Error, Lsn, RelationName, Result, TableId};
+use silt_core::{Column, Error, Lsn, RelationName, Result, Sequence, TableId};
 use silt_host::Reservation;
 use silt_log::{Ddl, NamingDdl, Premise, ReadSet, ReadSetKind, Snapshot};
 use silt_query::QuerySettings;
@@ -162,10 +162,9 @@ impl Workspace {
         self.role
     }
 
-    /// Whether the column takes its values from another's sequence, as it does until a drop of that has committed.
-    pub fn has_lender(&self, column: &Column) -> bool {
-        let mut catalogs = self.view.iter().flat_map(|view| [view.catalog(), &view.snapshot().catalog]);
-        catalogs.any(|catalog| catalog.lender_of(column).is_some())
+    /// A column with this new sequence takes no more values from a lender that the transaction has dropped.
+    pub fn note_renumbering(&self, sequence: &Sequence) {
+        self.private_sequences.note_renumbering(sequence.id);
     }
 
     /// Borrows at least one value for a column that has a sequence, and at most `wanted`.
@@ -176,7 +175,8 @@ impl Workspace {
             let committed = self.view.as_ref().expect("a refresh leaves a view").snapshot().catalog.clone();
             // A lender that this transaction has dropped still gives values to others, until the commit.
             let found = [&own, &committed].into_iter().find_map(|catalog| Some((catalog, catalog.lender_of(column)?)));
-            if let Some((catalog, (lender, lent))) = found {
+            let is_renumbered = own.owns_sequence(column) && self.private_sequences.has_renumbered(column);
+            if let Some((catalog, (lender, lent))) = found.filter(|_| !is_renumbered) {
                 let may_take = |role| catalog.access.check_named(role, &lender.name, Privileges::INSERT);
                 let owner = own.tables.get(&table.id).map_or(self.role, |it| own.access.relation(&it.name).owner);
                 may_take(owner).or_else(|_| may_take(self.role))?;

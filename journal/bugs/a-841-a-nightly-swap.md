@@ -1,0 +1,13 @@
+# A-841: A swap that first drops the last old table parts the new one from its staging table
+
+**Found by** an independent test of recent fixes, by a model. `1cfe6aed` has it too.
+
+**How it showed.** After the second such swap, the two gave the same keys, and staged rows replaced others.
+
+**Cause.** Heirs are appointed at the commit. By then the heir had been renamed, and the new table was its borrower.
+
+**Fix.** A name that a borrower had before the commit counts too. So does a copy of a borrower that the same transaction has dropped.
+
+**Cost.** A staging table that is undropped after two swaps still goes on alone.
+
+**Tests.** The cases of A-841.
