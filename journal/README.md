@@ -458,6 +458,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-844: A driver's lone `ALTER SYSTEM` or export gets the warning `25001`](bugs/a-844-a-warning-for-a-lone-statement.md)
 - [A-845: A repeatable clone lacks a column that was dropped after its snapshot](bugs/a-845-a-repeatable-clone-of-a-dropped-column.md)
 - [A-846: A staging table from before the upgrade is parted from a table that is rebuilt after it](bugs/a-846-a-staging-table-of-the-release.md)
+- [A-859: `pg_get_serial_sequence` is null for a table that the open transaction made](bugs/a-859-the-sequence-of-an-uncommitted-table.md)
 - [H-49: `UNDROP` fails in the transaction that renames its schema](bugs/h-49-an-undrop-beside-its-schemas-rename.md)
 - [A-701: A clone of many files passes the budget of their list](bugs/a-701-a-clone-in-pieces.md)
 - [A-702: `RESTORE TABLE` is refused if its table has over half of the list of files](bugs/a-702-a-restore-beside-its-own-files.md)

@@ -108,6 +108,16 @@ def a_swap_that_drops_and_calls_setval_goes_on_from_that_value():
         assert got == [(1,), (102,), (103,)], f"the keys are {got}"
 
 
+@case
+def setval_finds_the_sequence_of_a_table_that_its_transaction_made():
+    """A-859"""
+    with Cluster(*SMALL) as cluster:
+        db = cluster.connect()
+        run(db, "BEGIN", "CREATE TABLE t (id SERIAL PRIMARY KEY, v TEXT)", "INSERT INTO t VALUES (1, 'loaded')", SETVAL, "COMMIT", add("t", "new"))
+        got = outcome(db, "SELECT * FROM t ORDER BY id")
+        assert got == [(1, "loaded"), (102, "new")], f"the table has {got}"
+
+
 def check_upgraded(*steps):
     """`1cfe6aed` made `t`, and its copies `staging` and `t_new`."""
     with upgraded(Path(__file__).with_name("old-staging.tar.gz")) as db:

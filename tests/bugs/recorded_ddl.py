@@ -107,6 +107,5 @@ def a_lone_alter_system_of_a_driver_gets_no_warning():
         db.add_notice_handler(lambda notice: codes.append(notice.sqlstate))
         db.execute("ALTER SYSTEM SET folding = on", binary=True)
         assert not codes, f"a lone statement outside any transaction got the warnings {codes}"
-        db.execute("BEGIN")
-        db.execute("ALTER SYSTEM SET folding = on", binary=True)
-        assert codes == ["25001"], f"one in a block got the warnings {codes}"
+        db.execute("ALTER SYSTEM SET folding = on; SELECT 1")
+        assert codes == ["25001"], f"one that another follows got the warnings {codes}"

@@ -28,6 +28,8 @@ const FIRST_OID: i64 = 16_384;
 const FIRST_SCHEMA_OID: i64 = 1 << 29;
 const FIRST_VIEW_OID: i64 = 2 << 29;
 const FIRST_SEQUENCE_OID: i64 = 3 << 29;
+/// A table has an alias for its id until its transaction commits.
+const FIRST_ALIAS_OID: i64 = 1 << 32;
 const OIDS_OF_A_KIND: i64 = 1 << 29;
 /// A table's further sequences work, but are not listed.
 const MAX_LISTED_SEQUENCES: usize = 32;
@@ -198,7 +200,7 @@ impl NameContext {
         let part_of = |table| ListedRelation::parts_of(table, &self.catalog).find(|part| part.oid() == oid);
         match oid {
             ..FIRST_OID => CATALOGS.iter().find(|system| system.oid == oid).map(ListedRelation::System),
-            FIRST_OID..FIRST_VIEW_OID => {
+            FIRST_OID..FIRST_VIEW_OID | FIRST_ALIAS_OID.. => {
                 let table = table((oid - FIRST_OID) / 2)?;
                 if oid == table_oid(table.id) { Some(ListedRelation::Table(Arc::clone(table))) } else { part_of(table) }
             }
