@@ -8,6 +8,6 @@
 
 **Fix.** A copy records the name of its original. When the lender has gone, the borrower that now has that name lends to the others. The first attempt let the oldest or widest borrower lend to all. It chose the staging table, so the live table lost its sequence's name, and it tied together the copies of a dropped template.
 
-**Cost.** The staging tables get a new schema version. A copy still goes on alone if its owner may not write the heir, or if it is undropped after two swaps.
+**Cost.** The staging tables get a new schema version. A copy still goes on alone if its owner may not write the heir.
 
 **Tests.** The cases of A-741.

@@ -6,8 +6,6 @@
 
 **Cause.** Heirs are appointed at the commit. By then the heir had been renamed, and the new table was its borrower.
 
-**Fix.** A name that a borrower had before the commit counts too. So does a copy of a borrower that the same transaction has dropped.
-
-**Cost.** A staging table that is undropped after two swaps still goes on alone.
+**Fix.** A name that a borrower had before the commit counts too. So does a copy of a borrower that the same transaction has dropped. A staging table that is undropped after several swaps joins the copy that has its original's name.
 
 **Tests.** The cases of A-841.

@@ -31,6 +31,13 @@ def a_swap_that_drops_and_empties_staging_keeps_its_staging_table():
     check_staging(COPY, f"BEGIN; {RENAMES}; DROP TABLE t_old; TRUNCATE staging RESTART IDENTITY; COMMIT")
 
 
+@case
+def a_staging_table_that_is_undropped_after_two_swaps_joins_the_new_table():
+    """A-841"""
+    for last in "DROP TABLE t_old", "SET search_path = public":
+        check_staging("DROP TABLE staging", COPY, RENAMES, "DROP TABLE t_old", COPY, RENAMES, last, add("t", "alone"), "UNDROP TABLE staging")
+
+
 def check_scratch_table(*steps):
     """`scratch` is a copy of `staging`, which is never dropped or renamed."""
     with Cluster(*SMALL) as cluster:

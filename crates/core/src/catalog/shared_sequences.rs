@@ -45,9 +45,10 @@ impl Catalog {
     /// The edits by which a table that is being undropped, and gets this lineage, shares its sequences as it did.
     pub fn share_again(&self, returned: &Table, lineage: &TableLineage) -> Vec<Edit> {
         let mut changed = BTreeMap::new();
-        for (column, own) in returned.schema.columns.iter().filter_map(|it| Some((it.id, *it.sequence()?))) {
+        for (whole, own) in returned.schema.columns.iter().filter_map(|it| Some((it, *it.sequence()?))) {
+            let column = whole.id;
             let giver = own.lender.and_then(|lender| self.giver_after(lender));
-            let heir = self.heir_for(returned, &own).or_else(|| self.replacement_of(returned, column, lineage));
+            let heir = self.heir_for(returned, whole).or_else(|| self.replacement_of(returned, column, lineage));
             let heir = heir.filter(|_| giver.is_none());
             let giver = giver.or(heir);
             let lender = Some(giver.map_or((returned.id, column), |(table, lent)| (table.id, lent.id)));
@@ -95,11 +96,17 @@ impl Catalog {
     }
 
     /// The heir that a returning borrower would have been given, had it been there when its lender went.
-    fn heir_for(&self, returned: &Table, own: &Sequence) -> Option<(&Arc<Table>, &Column)> {
-        let (heir, lent, _) = self.borrowing_columns().find(|(table, _, its)| {
-            its.lender == own.lender && table.id != returned.id && Some(table.name_digest()) == own.original
-        })?;
-        self.may_borrow(returned, heir).then(|| (&self.tables[&heir.id], lent))
+    fn heir_for(&self, returned: &Table, column: &Column) -> Option<(&Arc<Table>, &Column)> {
+        let own = column.sequence().filter(|it| it.lender.is_some())?;
+        let named = || {
+            let all = self.borrowing_columns();
+            all.filter(|(table, ..)| table.id != returned.id && Some(table.name_digest()) == own.original)
+        };
+        // After further swaps it names another lender.
+        let namesake = || named().find(|(table, it, _)| it.name == column.name && !table.name.is_temporary());
+        let (heir, lent, _) = named().find(|(.., its)| its.lender == own.lender).or_else(namesake)?;
+        let (heir, lent) = self.lender_of(lent).unwrap_or((&self.tables[&heir.id], lent));
+        self.may_borrow(returned, heir).then_some((heir, lent))
     }
 
     /// The borrower that was swapped in for a returning lender. It keeps its sequence, and lends to that one too.
