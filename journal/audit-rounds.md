@@ -2,6 +2,44 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The nineteenth round
+
+Four independent testers, all models, tried `9339b63e`, and divided all 235 promises among them. The first three showed that their checkers catch a planted fault. The machine's load was 100 to 500.
+
+| part | what ran | found |
+|---|---|---|
+| Everything at once | 233,000 requests through 133 faults, with default settings, a source, views and 33 backups; the audit's probes and runs | A-700 to A-704 |
+| Sources | 76,000 transactions from PostgreSQL, MariaDB and MySQL through 140 faults and copies; 33,000 through Debezium, with 101 topics and 60 faults | A-720 to A-725 |
+| Commands and the upgrade | 54,000 transactions through 71 faults, 53 killed commands, 18 restores and 191 undos; twelve upgrades from `1cfe6aed` | A-740 to A-745 |
+| The console, and Kafka across the upgrade | A browser through kills and pauses; 126 scripts; 32,000 writes through 12 faults of the log | A-760 to A-764 |
+
+No fault of Silt's own nodes lost an acknowledged write. But four finds lose rows with no fault, and two drop changes from Kafka after a crash of Connect.
+Those testers also attacked the last round's late fixes. Y-55's did not hold. Those of A-540, A-543, A-601, A-602, A-643 and A-685 had gaps, and A-603, A-604, A-620 to A-623 and A-684 were only read.
+
+Others attacked this round's fixes, of which they had written none.
+
+| fixes | found | of those, regressions | only read, or left out |
+|---|---|---|---|
+| Parameters, dumps, locks and kept plans | A-780 to A-787 | 4 | J-11, A-704 |
+| Copies from MySQL, and R-5 | A-800 to A-804 | 3 | A-724, R-6 |
+| Kafka sources | A-820 to A-827 | 5 | A-721, A-723, Y-64, Y-67 |
+| Sequences, undo and numbered DDL | A-840 to A-847 | 4 | H-48, H-49, A-701, A-742, A-744, A-761, A-762 |
+| Kafka across the upgrade | A-860 to A-866 | 2 | |
+LATE
+
+These leads have no case:
+
+- With incremental snapshots only, 96 rows from Kafka once went back for a while, after a crash of Connect and a new partition. Once a warning that had ended came back after `RECOPY TABLE`.
+- From Kafka, a column that becomes `TEXT` by way of another type, or from `money`, `bit(1)` or `timetz`, got another spelling than PostgreSQL's.
+- By reading, a second restore that only another topic shows is missed.
+- By reading, two stray marks in one old copy of the store would skip the check of R-5.
+- Without `line/`, the first `CHECKPOINT` of 800 tables took 33 to 42 s, where it had taken 8 to 17.
+- A table that is dropped while damaged is given up, even if its object comes back seconds later.
+- With 1,024 named snapshots, `CLONE` and `silt backup` get `54000`.
+- A materialized view with `ROLLUP` is refused for the wrong reason.
+- A large parameter in a `WITH` query of one row gets `53200`.
+- The log's leader reached 715 MiB while tables with large defaults were made and dropped.
+
 ## The eighteenth round
 
 Three independent testers, all models, tried `f34dcdc8`. Each checker caught a planted fault.
@@ -27,7 +65,7 @@ Seven others attacked fixes of which they had written none.
 | The later fixes of transactions | A-680 to A-686 | A-509, A-562 |
 
 A-683 is meant: a `LOCK` that is rolled back to a savepoint still counts as a read, since its client may have kept the rows.
-A-540, A-543, A-546, A-564 and the fixes of A-600 and later have not been attacked.
+A-540, A-543, A-546, A-564 and the fixes of A-600 and later were left to the next round.
 
 | script | build | seed | faults | operations | result |
 |---|---|---|---|---|---|

@@ -59,6 +59,9 @@ The load was 60 to 340 on 32 cores. A stall stopped all of a case's processes fo
 - **The case of A-273** waits 150 s for a dead delta node to be given up, which takes 60 s of one leader. The stalls made eleven elections. Nothing was changed: the wait begins again with each leader, and the case allows for one.
 - **`rows_copied`** made two cases fail, and that was the system: [R-6](bugs/r-6-a-copy-counted-twice.md).
 
+One whole run, at a load of up to 460, failed `entry_cost::open_chunks_spill_and_are_then_changed_restored_and_folded`. A delta node that had 1.2 GB to catch up on was not up after 120 s, and had logged nothing.
+Checkpoints had timed out before its restart too. At a load of 145, three copies at once each passed in 64 s. So it was probably starved, but a hang is not ruled out.
+
 ## Checks that were made stricter
 
 | id | now |
