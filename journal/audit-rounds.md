@@ -25,7 +25,6 @@ Others attacked this round's fixes, of which they had written none.
 | Kafka sources | A-820 to A-827 | 5 | A-721, A-723, Y-64, Y-67 |
 | Sequences, undo and numbered DDL | A-840 to A-847 | 4 | H-48, H-49, A-701, A-742, A-744, A-761, A-762 |
 | Kafka across the upgrade | A-860 to A-866 | 2 | |
-LATE
 
 These leads have no case:
 
