@@ -62,6 +62,17 @@ The load was 60 to 340 on 32 cores. A stall stopped all of a case's processes fo
 One whole run, at a load of up to 460, failed `entry_cost::open_chunks_spill_and_are_then_changed_restored_and_folded`. A delta node that had 1.2 GB to catch up on was not up after 120 s, and had logged nothing.
 Checkpoints had timed out before its restart too. At a load of 145, three copies at once each passed in 64 s. So it was probably starved, but a hang is not ruled out.
 
+## A hang that was not only the disk's
+
+In one whole run, `CHECKPOINT` timed out in the case of [K-201](bugs/k-201-a-hung-disk-takes-every-thread.md). It did not in 80 more runs of those steps at `8ef090ad` and `9339b63e`, so its rate is low. That run's folder was not kept.
+
+The case was wrong. It had `strace` hang every `pread64` of the node. But any thread that has allocated a thousandth of the memory limit reads `/proc/self/statm` with that call, which no disk can hang.
+In 7 runs of 70, an async thread was found stopped there, in the middle of an HTTP/2 connection's task or of a call. In one other run the node fell silent. If that task is one that a job's wait for its key indexes
+depends on, the wait lasts for `fold.index_timeout`, which the case sets to an hour. This is the likely cause.
+
+The case now hangs every read, write and sync of the files in the node's `disk` folder, and nothing else. Its workload, limits and assertions are the same. It held in 30 runs of 30 at a load of up to 250, half of them
+with three copies on two cores. It fails on `1cfe6aed`, which lacks the fix.
+
 ## Checks that were made stricter
 
 | id | now |

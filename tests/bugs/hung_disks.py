@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Cluster, case, happens, outcome, until
+from strain_disk import hangable
 
 
 @case
@@ -44,6 +45,8 @@ def reads_go_to_the_other_replica_when_a_delta_nodes_disk_hangs():
 def work_goes_on_while_a_hung_disk_has_all_of_a_delta_nodes_threads():
     """K-201. More reads of spilled chunks come than the node has threads. No timeout of a job's comes to the rescue."""
     settings = "delta.chunk_memory_bytes=16KiB,log.bootstrap.rules.chunk_rows=512,fold.index_timeout=1h,fold.job_timeout=1h"
+    # Only the disk may hang. Any thread that allocates may read /proc, with the same system call.
+    hang = hangable()
     with Cluster("--query-nodes", 1, "--store", "emulator", "--calm", "--set", settings) as cluster:
         db, tables = cluster.connect(options="-c statement_timeout=45s"), [f"t{number}" for number in range(40)]
         db.execute("ALTER SYSTEM SET folding = off")
@@ -52,7 +55,6 @@ def work_goes_on_while_a_hung_disk_has_all_of_a_delta_nodes_threads():
             db.execute(f"INSERT INTO {table} SELECT k, 0, repeat(md5(k::text), 20) FROM generate_series(1, 2000) k")
         time.sleep(3)
         node, state = cluster.nodes("delta")[0], lambda: cluster.nodes("delta")[0]["state"]
-        hang = ["-e", "trace=pread64,pwrite64", "-e", "inject=pread64,pwrite64:delay_enter=600s"]
 
         def use(table):
             with cluster.connect(options="-c statement_timeout=45s") as session:
@@ -60,15 +62,11 @@ def work_goes_on_while_a_hung_disk_has_all_of_a_delta_nodes_threads():
                 written = outcome(session, f"UPDATE {table} SET n = n + 1 WHERE k % 100 = 0")
                 return read, written
 
-        with subprocess.Popen(["strace", "-f", "-o", "/dev/null", *hang, "-p", str(node["pid"])], stderr=subprocess.PIPE) as tracer:
-            try:
-                tracer.stderr.readline()
-                with ThreadPoolExecutor(len(tables)) as pool:
-                    wrong = [got for got in pool.map(use, tables) if got != ([(1280000,)], "UPDATE 20")]
-                assert not wrong, f"reads and updates gave {wrong}"
-                for statement, tag in ("CHECKPOINT", "CHECKPOINT"), ("DROP TABLE t0", "DROP TABLE"), ("CREATE SNAPSHOT s", "CREATE SNAPSHOT"):
-                    assert (got := outcome(db, statement)) == tag, f"{statement} gave {got}, and that node was {state()}"
-                assert happens(lambda: state() != "up", 30), "it stays up"
-            finally:
-                tracer.kill()
+        with hang(node["dir"] + "/disk"):
+            with ThreadPoolExecutor(len(tables)) as pool:
+                wrong = [got for got in pool.map(use, tables) if got != ([(1280000,)], "UPDATE 20")]
+            assert not wrong, f"reads and updates gave {wrong}"
+            for statement, tag in ("CHECKPOINT", "CHECKPOINT"), ("DROP TABLE t0", "DROP TABLE"), ("CREATE SNAPSHOT s", "CREATE SNAPSHOT"):
+                assert (got := outcome(db, statement)) == tag, f"{statement} gave {got}, and that node was {state()}"
+            assert happens(lambda: state() != "up", 30), "it stays up"
         assert happens(lambda: state() == "up", 60), f"its disk answers again, but it is {state()}"
