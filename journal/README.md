@@ -530,6 +530,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [J-10: An open insert loses a value to a column that is copied and dropped](bugs/j-10-a-column-that-is-copied-and-dropped.md)
 - [A-785: An `OFFSET` after parentheses came after the `LIMIT` inside them](bugs/a-785-an-offset-after-parentheses.md)
 - [A-786, A-787: A column's move stops a write with nothing to lose, and misses one to an empty table](bugs/a-786-writes-across-a-columns-move.md)
+- [A-788: A lone `COPY` gets `40001` across another's `ADD` and `DROP COLUMN`](bugs/a-788-a-lone-copy-across-a-columns-move.md)
+- [A-789: A number whose first place is no comparison is read as another number in each place](bugs/a-789-a-number-that-is-not-first-compared.md)
+- [A-900: A number that `GROUP BY` repeats gets the type of a later place](bugs/a-900-a-number-that-group-by-repeats.md)
+- [A-901: A parameter that is a frame's offset and is also compared gets `42000`](bugs/a-901-a-number-in-a-frame.md)
+- [A-902: A number is typed by the wrong place in an aggregate's `FILTER`, and in a `MERGE`](bugs/a-902-filters-and-merges-are-read-in-turn.md)
+- [A-903: An open insert of a null is missed by a migration that turns nulls into values](bugs/a-903-a-null-across-a-columns-move.md)
+- [A-904: An open write gets `40001` across `DROP COLUMN` and then `ADD COLUMN`](bugs/a-904-a-drop-and-then-an-add.md)
 - [J-11: `IF NOT EXISTS` fails for the name of a sequence](bugs/j-11-if-not-exists-and-a-sequence.md)
 - [A-682: A lock under `REPEATABLE READ` misses a swap that is undone](bugs/a-682-a-repeatable-lock.md)
 - [A-684: Two inch marks make a load divide a file of tabs at its commas](bugs/a-684-inch-marks.md)
@@ -546,6 +553,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-801: An interrupted copy starts over if its `ascii` keys have a question mark](bugs/a-801-keys-with-a-question-mark.md)
 - [A-803: One lost mark and one lost file stop every fold](bugs/a-803-one-lost-mark.md)
 - [A-804: A partitioned table of MySQL with a prefix in its key is never copied](bugs/a-804-partitions-are-sorted.md)
+- [A-905: A partitioned table of MySQL whose key begins with few values is copied from its start after each cut](bugs/a-905-partitions-with-few-first-values.md)
 - [A-784: Once the plan cache is full, a new dashboard's plans are not kept](bugs/a-784-new-plans-are-not-kept.md)
 - [A-847: Log nodes disagree about the upgrade, and checkpoints stop](bugs/a-847-log-nodes-disagree-about-the-upgrade.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)

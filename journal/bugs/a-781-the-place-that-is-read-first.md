@@ -4,7 +4,7 @@
 
 **Cause.** The type came from the place that is written first. PostgreSQL reads `WHERE` before `SET`, and reads `GROUP BY`, `DISTINCT ON` and windows after `ORDER BY`.
 
-**Fix.** The places are put in PostgreSQL's order. An upsert's `SET` still comes first. If the places cannot be described apart, and the one that is written first is not read first, each keeps its own type, as before J-9.
+**Fix.** The places are put in PostgreSQL's order. An upsert's `SET` still comes first. [A-900](a-900-a-number-that-group-by-repeats.md) is about places that cannot be described apart.
 `sum` of a `REAL` is a double in Silt, which is a listed difference, so a parameter that is first compared with it is one too.
 
 **Test.** Its cases in `tests/bugs/first_places.py`.

@@ -8,4 +8,4 @@
 
 **Test.** Its cases in `tests/bugs/last_keys.py`.
 
-**Cost.** None beyond that.
+**Cost.** [A-905](a-905-partitions-with-few-first-values.md).

@@ -53,3 +53,11 @@ def a_copy_goes_on_within_a_table_of_ascii_urls():
     table = "CREATE TABLE t (a varchar(99) CHARACTER SET ascii PRIMARY KEY, n int, body text)"
     requests = copy_with_cuts(table, [f"'/item?id={n}'" for n in range(600)], 12)
     assert len(requests) <= 12, "each try began at the table's start"
+
+
+@case
+def a_copy_goes_on_within_a_partitioned_table_with_an_integer_key():
+    """A-905."""
+    table = "CREATE TABLE t (a int, b int, n int, body text, PRIMARY KEY (a, b)) PARTITION BY HASH (b) PARTITIONS 2"
+    requests = copy_with_cuts(table, [f"{b % 19}, {b}" for b in range(600)], 6)
+    assert len(requests) <= 6, "each try began at the table's start"

@@ -1,7 +1,7 @@
 //! The type of a number or a time that has no declared one, and whose places would not read it alike.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType as ArrowType;
@@ -85,35 +85,9 @@ fn type_compared_numbers(query: &ast::Query, parameters: &mut Cow<'_, [Parameter
     if !parameters.iter().any(may_be_rounded) {
         return;
     }
-    let (mut apart, mut owners, first_new) = (Box::new(query.clone()), Vec::new(), parameters.len());
-    split_ranges(&mut apart, parameters, may_be_rounded);
-    let renumber = |place: &mut Expr, owner| {
-        owners.push(owner);
-        *place = Expr::value(Value::Placeholder(format!("${}", first_new + owners.len())));
-    };
-    for_each_place(&mut apart, |index| parameters.get(index).is_some_and(may_be_rounded), renumber);
-    let mut compared = HashSet::new();
-    let _ = walk_expressions_mut(&mut apart, |expr| {
-        compared.extend(compared_operands(expr).into_iter().filter_map(|it| index_of(it)));
-        ControlFlow::<()>::Continue(())
-    });
-    let (mut places, is_update) = (Vec::new(), relations.settings.chooses_rows && !is_upsert(query));
-    let note = |_: &mut Expr, place| places.push((owners[place - first_new], place));
-    let is_new = |index| (first_new..first_new + owners.len()).contains(&index);
-    for_each_place(&mut reading_order::rearranged(&apart, is_update), is_new, note);
-    let mut places = places.into_iter().into_group_map();
-    places.retain(|_, places| places.len() > 1 && compared.contains(&places[0]));
-    let Some(described) = (!places.is_empty()).then(|| describe(apart, parameters, relations)) else { return };
-    let Ok((types, _)) = described else {
-        // The places in an expression that `GROUP BY` repeats cannot differ. Any other mistake is reported with the values.
-        // A description goes by the place that is written first.
-        places.retain(|_, places| places.iter().min() == places.first());
-        let whole = describe(Box::new(query.clone()), parameters, relations).into_iter().flat_map(|(types, _)| types);
-        for (owner, ty) in whole.enumerate().filter(|(at, ty)| places.contains_key(at) && ty.arrow().is_floating()) {
-            parameters.to_mut()[owner].ty = Some(ty);
-        }
-        return;
-    };
+    // The places in an expression that `GROUP BY` repeats cannot differ. Any other mistake is reported with the values.
+    let described = [false, true].into_iter().find_map(|joins| describe_places(query, parameters, relations, joins));
+    let Some((places, types)) = described else { return };
     for (owner, places) in places {
         let types = Vec::from_iter(places.iter().map(|&place| types[place].arrow()));
         let mut kinds = types.iter().map(|ty| match ty {
@@ -128,6 +102,52 @@ fn type_compared_numbers(query: &ast::Query, parameters: &mut Cow<'_, [Parameter
             parameters.to_mut()[owner].ty = Some(first.into());
         }
     }
+}
+
+/// For each parameter, the indexes of those that stand in its places, in the order of reading.
+type PlacesInOrder = HashMap<usize, Vec<usize>>;
+
+/// The places of the numbers that are first compared, and their types. If it `joins`, comparisons in the same words count as one
+/// place, and so do all the places that are no comparisons.
+fn describe_places(
+    query: &ast::Query,
+    parameters: &[Parameter],
+    relations: &Relations<'_>,
+    joins: bool,
+) -> Option<(PlacesInOrder, Vec<PgType>)> {
+    let (mut apart, mut owners) = (Box::new(query.clone()), Vec::from_iter(0..parameters.len()));
+    let is_wanted = |index: usize| parameters.get(index).is_some_and(may_be_rounded);
+    let placeholder = |index: usize| Expr::value(Value::Placeholder(format!("${}", index + 1)));
+    split_ranges(&mut apart, parameters, may_be_rounded);
+    let mut add = |owner| {
+        owners.push(owner);
+        owners.len() - 1
+    };
+    if !joins {
+        for_each_place(&mut apart, is_wanted, |place, owner| *place = placeholder(add(owner)));
+    }
+    let (mut compared, mut repeats) = (HashSet::new(), HashMap::new());
+    let _ = walk_expressions_mut(&mut apart, |expr| {
+        let has_number = joins && compared_operands(expr).into_iter().any(|it| index_of(it).is_some_and(is_wanted));
+        let words = has_number.then(|| expr.to_string());
+        for (at, operand) in compared_operands(expr).into_iter().enumerate() {
+            if let (Some(words), Some(owner)) = (&words, index_of(operand).filter(|&it| is_wanted(it))) {
+                *operand = placeholder(*repeats.entry((words.clone(), at)).or_insert_with(|| add(owner)));
+            }
+            compared.extend(index_of(operand));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    let (mut places, is_update) = (PlacesInOrder::new(), relations.settings.chooses_rows && !is_upsert(query));
+    let is_place = |index: usize| owners.get(index).is_some_and(|&owner| is_wanted(owner));
+    let note = |_: &mut Expr, place: usize| places.entry(owners[place]).or_default().push(place);
+    for_each_place(&mut reading_order::rearranged(&apart, is_update), is_place, note);
+    // The offset of a frame is not among them. It takes no float, so there each place keeps its own type.
+    let seen = HashSet::<usize>::from_iter(places.values().flatten().copied());
+    for_each_place(&mut apart, |it| is_place(it) && !seen.contains(&it), |_, it| drop(places.remove(&owners[it])));
+    places.retain(|_, places| places.len() > 1 && compared.contains(&places[0]));
+    let types = if places.is_empty() { Vec::new() } else { describe(apart, parameters, relations).ok()?.0 };
+    Some((places, types))
 }
 
 /// Whether it stands for a `DO UPDATE`, whose `SET` is read before its `WHERE`.
