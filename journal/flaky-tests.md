@@ -61,6 +61,7 @@ The load was 60 to 340 on 32 cores. A stall stopped all of a case's processes fo
 
 One whole run, at a load of up to 460, failed `entry_cost::open_chunks_spill_and_are_then_changed_restored_and_folded`. A delta node that had 1.2 GB to catch up on was not up after 120 s, and had logged nothing.
 Checkpoints had timed out before its restart too. At a load of 145, three copies at once each passed in 64 s. So it was probably starved, but a hang is not ruled out.
+In two runs of a script with the same steps, at a load of about 320, the node was up after 25 s, and after 35 s on two cores. It spilled 2.1 GB meanwhile, and some of that between any two samples, 2 s apart.
 
 ## A hang that was not only the disk's
 
@@ -68,7 +69,8 @@ In one whole run, `CHECKPOINT` timed out in the case of [K-201](bugs/k-201-a-hun
 
 The case was wrong. It had `strace` hang every `pread64` of the node. But any thread that has allocated a thousandth of the memory limit reads `/proc/self/statm` with that call, which no disk can hang.
 In 7 runs of 70, an async thread was found stopped there, in the middle of an HTTP/2 connection's task or of a call. In one other run the node fell silent. If that task is one that a job's wait for its key indexes
-depends on, the wait lasts for `fold.index_timeout`, which the case sets to an hour. This is the likely cause.
+depends on, the wait lasts for `fold.index_timeout`, which the case sets to an hour. With 1.5 to 1.9 GiB for the node in place of 2, such a thread was stopped in 13 runs of 30.
+In one of them `CHECKPOINT` had not ended after 29 s, where 12 are usual, with one fold of 40 left, and the node was `starting`, as in the failure.
 
 The case now hangs every read, write and sync of the files in the node's `disk` folder, and nothing else. Its workload, limits and assertions are the same. It held in 30 runs of 30 at a load of up to 250, half of them
 with three copies on two cores. It fails on `1cfe6aed`, which lacks the fix.
