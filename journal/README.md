@@ -556,6 +556,18 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-905: A partitioned table of MySQL whose key begins with few values is copied from its start after each cut](bugs/a-905-partitions-with-few-first-values.md)
 - [A-784: Once the plan cache is full, a new dashboard's plans are not kept](bugs/a-784-new-plans-are-not-kept.md)
 - [A-847: Log nodes disagree about the upgrade, and checkpoints stop](bugs/a-847-log-nodes-disagree-about-the-upgrade.md)
+- [A-920: A staging table that was rebuilt from itself parts from its table at a swap](bugs/a-920-a-staging-table-that-copies-itself.md)
+- [A-940: A table that is undropped and swapped back has no sequence of its own](bugs/a-940-a-table-that-is-swapped-back.md)
+- [A-942: A staging table that is restarted and filled in the transaction that drops its lender replaces rows](bugs/a-942-a-staging-table-restarted-in-a-swap.md)
+- [A-943: A clone that is swapped in gives its staging table's keys](bugs/a-943-a-clone-that-is-swapped-in.md)
+- [A-944: A copy that is being made while its lender is dropped gives its table's keys](bugs/a-944-a-copy-made-while-its-lender-goes.md)
+- [A-945: After `UNDROP`, a table that was rebuilt and widened stops at its old limit](bugs/a-945-a-rebuilt-table-is-held-to-its-old-limit.md)
+- [A-946: `UNDROP` of a copy moves the sequence of an unrelated table](bugs/a-946-an-unrelated-heir.md)
+- [A-950: Rows that are staged after a swap's `setval`, in its transaction, get keys that the table gives again](bugs/a-950-rows-staged-after-a-swaps-setval.md)
+- [A-947: A mirror of a topic with only its table's name misses a `TRUNCATE`](bugs/a-947-a-topic-with-only-its-tables-name.md)
+- [A-948: An upgraded mirror misses a `TRUNCATE` of all partitions](bugs/a-948-a-truncate-of-all-partitions.md)
+- [A-941: A nightly swap that begins by dropping the last old table gives keys twice](bugs/a-941-a-nightly-swap-gives-keys-twice.md)
+- [A-949: A copy's `setval` is lost if its transaction drops the lender](bugs/a-949-a-setval-that-is-lost.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

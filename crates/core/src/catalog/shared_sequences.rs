@@ -175,8 +175,9 @@ impl Catalog {
                 for (table, column, own) in followers.into_iter().flatten().chain([&(table, column, own)]) {
                     changed.insert((table.id, column.id), Sequence { lender: Some((heir.id, lent.id)), ..**own });
                 }
-                // Its own sequence may have given values.
-                if !was_sharing || followers.is_some() {
+                // Its own sequence may have given values, or been set.
+                let is_renumbered = before.tables.get(&table.id).is_some_and(|it| !it.schema.has_sequence(own.id));
+                if !was_sharing || followers.is_some() || is_renumbered {
                     let renewal = renewed(shared, own, heir.next_value(shared));
                     let is_renewed = |it: &&Sequence| it.id != shared.id;
                     let renewal = *changed.get(&(heir.id, lent.id)).filter(is_renewed).unwrap_or(&renewal);

@@ -183,6 +183,9 @@ impl Workspace {
                 if committed.lender_of(column).is_none_or(|(_, it)| it.sequence() != lent.sequence()) {
                     self.private_sequences.note_borrower(table.id, column.id);
                 }
+                // The lender's own sequence may still lie unused, if this transaction has dropped the one that it shares.
+                let shared = committed.lender_of(lent).filter(|_| !self.private_sequences.has_renumbered(lent));
+                let (lender, lent) = shared.unwrap_or((lender, lent));
                 return Ok(self.borrow_own_values(lender, lent, wanted).await?.within(column.ty));
             }
         }

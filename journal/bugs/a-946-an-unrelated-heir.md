@@ -1,0 +1,11 @@
+# A-946: `UNDROP` of a copy moves the sequence of an unrelated table (open)
+
+**Found by** an independent test of shared sequences, by a model.
+
+**How it showed.** `t` and its copy were dropped, and a new `t` was made like `users`. Undropping the copy moved the sequence of `users` past its end.
+
+**Cause, by reading.** Since the fix of A-841, any borrower with the original's name and a column of that name passes for the heir.
+
+**Open.** That fix is kept, because A-841 replaced rows, and this only skips or uses up values.
+
+**Tests.** The cases of A-946 are expected to fail.
