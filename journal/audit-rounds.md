@@ -25,11 +25,16 @@ Others attacked this round's fixes, of which they had written none.
 | Kafka sources | A-820 to A-827 | 5 | A-721, A-723, Y-64, Y-67 |
 | Sequences, undo and numbered DDL | A-840 to A-847 | 4 | H-48, H-49, A-701, A-742, A-744, A-761, A-762 |
 | Kafka across the upgrade | A-860 to A-866 | 2 | |
+| The fixes of A-780 to A-804, and of A-847 | A-900 to A-905 | 6 | A-783, A-799 |
+| The fixes of A-820 to A-826 | none | | A-821, A-822, A-824, A-826 |
+| The fixes of A-840 to A-866 | A-940 to A-950 | 6 | A-844 to A-846, A-861 to A-866 |
 
 These leads have no case:
 
 - With incremental snapshots only, 96 rows from Kafka once went back for a while, after a crash of Connect and a new partition. Once a warning that had ended came back after `RECOPY TABLE`.
 - From Kafka, a column that becomes `TEXT` by way of another type, or from `money`, `bit(1)` or `timetz`, got another spelling than PostgreSQL's.
+- With many tables in one Kafka source, `error` shows only one's warning. Once it named a right table, while two others had wrong large values, probably by A-522.
+- An old view that has `DISTINCT ON` and `OFFSET` within parentheses, and another `ORDER BY` after them, fails since A-785, as it would in PostgreSQL.
 - By reading, a second restore that only another topic shows is missed.
 - By reading, two stray marks in one old copy of the store would skip the check of R-5.
 - Without `line/`, the first `CHECKPOINT` of 800 tables took 33 to 42 s, where it had taken 8 to 17.
