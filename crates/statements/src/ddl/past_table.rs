@@ -189,7 +189,7 @@ impl PastStatement<'_> {
                 if self.workspace.repeated_snapshot().is_some()
                     && !self.workspace.is_lone()
                     && (seen.is_some_and(|seen| has_lost_a_column(&named.schema, &seen.schema))
-                        || self.loader.context.log.snapshot().await?.last_write(table.id) > read_at)
+                        || self.may_be_written_after(table, read_at).await?)
                 {
                     let message =
                         format!("{known_as} was written after the transaction's snapshot; nothing was written");
@@ -207,6 +207,12 @@ impl PastStatement<'_> {
         let table = past.visible_part(&table)?;
         self.create(&name, &origin, &table, false).await?;
         self.adopt(origin, &table, name, AdoptionKind::Clone, None).await.map(|()| notice)
+    }
+
+    /// The log forgets the last write of a table that is dropped.
+    async fn may_be_written_after(&self, table: &Table, lsn: Lsn) -> Result<bool> {
+        let latest = self.loader.context.log.snapshot().await?;
+        Ok(!latest.catalog.tables.contains_key(&table.id) || latest.last_write(table.id) > lsn)
     }
 
     /// The table that a query of the past would read by this name.
