@@ -569,6 +569,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-941: A nightly swap that begins by dropping the last old table gives keys twice](bugs/a-941-a-nightly-swap-gives-keys-twice.md)
 - [A-949: A copy's `setval` is lost if its transaction drops the lender](bugs/a-949-a-setval-that-is-lost.md)
 - [A-921: A repeatable clone has later rows if its table is dropped meanwhile](bugs/a-921-a-repeatable-clone-of-a-dropped-table.md)
+- [A-960: A key of `GROUP BY` that is spelled in two ways does not type its number](bugs/a-960-a-key-in-two-spellings.md)
+- [A-961: A number that is compared with a `NUMERIC`, and is a frame's offset, loses its type](bugs/a-961-a-numeric-in-a-frame.md)
+- [A-962: `currval` gives an earlier key in a nightly swap](bugs/a-962-currval-in-a-nightly-swap.md)
 - [J-2b: A volatile or large subject has one type for its whole list](bugs/j-2b-a-volatile-subject.md)
 - [J-6: A transaction copies one table and then empties another of the same name](bugs/j-6-copy-then-delete-across-a-swap.md)
 - [J-5: A `CHAR(n)[]` that is stored in a text column loses its padding](bugs/j-5-an-array-of-chars-as-text.md)

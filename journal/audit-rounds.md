@@ -28,6 +28,19 @@ Others attacked this round's fixes, of which they had written none.
 | The fixes of A-780 to A-804, and of A-847 | A-900 to A-905 | 6 | A-783, A-799 |
 | The fixes of A-820 to A-826 | none | | A-821, A-822, A-824, A-826 |
 | The fixes of A-840 to A-866 | A-940 to A-950 | 6 | A-844 to A-846, A-861 to A-866 |
+| The fixes of A-900 to A-902, A-941 and A-949 | A-960 to A-962 | 3 | |
+
+The fixes of A-783, A-799, A-921 and A-962 have not been attacked.
+
+A last tester checked `34b43c77` with default settings, a source, views and 18 backups. Its checker caught eight planted faults. Only the small fixes of A-900 to A-902, A-921, A-941, A-949 and A-962 came later.
+
+| run | requests | faults | result |
+|---|---|---|---|
+| Its own load, seed 1201 | 67,313 | 47 | A-921. It also found A-920, with no load. |
+| The same, seed 1202 | 56,224 | 25 | passed |
+| `netfaults.py --default-history`, upgraded from `1cfe6aed`, seed 12011 | 78,722 | 12 | passed |
+
+`cargo run --release -- demo` worked in a fresh clone of `dcd643d3`.
 
 These leads have no case:
 
@@ -35,6 +48,8 @@ These leads have no case:
 - From Kafka, a column that becomes `TEXT` by way of another type, or from `money`, `bit(1)` or `timetz`, got another spelling than PostgreSQL's.
 - With many tables in one Kafka source, `error` shows only one's warning. Once it named a right table, while two others had wrong large values, probably by A-522.
 - An old view that has `DISTINCT ON` and `OFFSET` within parentheses, and another `ORDER BY` after them, fails since A-785, as it would in PostgreSQL.
+- Once, a checkpoint still asked for a delta node 113 s after its loss. After a second was lost, snapshots and a backup waited up to 112 s. A change of leader may begin the wait again.
+- A transaction that drops `t_old` and restarts a staging table fails others' open writes of `t` with `40001`, probably since the fix of A-949.
 - By reading, a second restore that only another topic shows is missed.
 - By reading, two stray marks in one old copy of the store would skip the check of R-5.
 - Without `line/`, the first `CHECKPOINT` of 800 tables took 33 to 42 s, where it had taken 8 to 17.

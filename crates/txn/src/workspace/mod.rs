@@ -185,27 +185,32 @@ impl Workspace {
                 }
                 // The lender's own sequence may still lie unused, if this transaction has dropped the one that it shares.
                 let shared = committed.lender_of(lent).filter(|_| !self.private_sequences.has_renumbered(lent));
-                let (lender, lent) = shared.unwrap_or((lender, lent));
-                return Ok(self.borrow_own_values(lender, lent, wanted).await?.within(column.ty));
+                let (giver, given) = shared.unwrap_or((lender, lent));
+                let values = self.borrow_own_values(giver, given, wanted).await?;
+                return Ok(self.noted_as(values, lender, lent).within(column.ty));
             }
         }
-        self.borrow_own_values(table, column, wanted).await
+        let values = self.borrow_own_values(table, column, wanted).await?;
+        Ok(self.noted_as(values, table, column))
     }
 
     async fn borrow_own_values(&mut self, table: &Table, column: &Column, wanted: u64) -> Result<BorrowedValues> {
         let sequence = column.sequence().expect("only a column with a sequence has values to borrow");
         let has_it =
             |catalog: &Catalog| catalog.tables.get(&table.id).is_some_and(|it| it.schema.has_sequence(sequence.id));
-        let values =
-            if self.view.as_ref().is_some_and(|view| has_it(view.catalog()) && !has_it(&view.snapshot().catalog)) {
-                self.private_sequences.borrow(table.id, sequence, wanted)
-            } else {
-                self.resources.sequences.borrow(self.resources.engine.log(), table.id, sequence, wanted).await?
-            };
-        Ok(match &self.current_values {
+        if self.view.as_ref().is_some_and(|view| has_it(view.catalog()) && !has_it(&view.snapshot().catalog)) {
+            Ok(self.private_sequences.borrow(table.id, sequence, wanted))
+        } else {
+            self.resources.sequences.borrow(self.resources.engine.log(), table.id, sequence, wanted).await
+        }
+    }
+
+    /// `currval` of that column's sequence will give the last of them that is used.
+    fn noted_as(&self, values: BorrowedValues, table: &Table, column: &Column) -> BorrowedValues {
+        match &self.current_values {
             Some(session) => values.noted_in(session.clone(), table.sequence_name(column)),
             None => values,
-        })
+        }
     }
 
     pub fn private_sequences(&self) -> &PrivateSequences {
