@@ -40,7 +40,7 @@ A last tester checked `34b43c77` with default settings, a source, views and 18 b
 | The same, seed 1202 | 56,224 | 25 | passed |
 | `netfaults.py --default-history`, upgraded from `1cfe6aed`, seed 12011 | 78,722 | 12 | passed |
 
-`cargo run --release -- demo` worked in a fresh clone of `dcd643d3`.
+The same load passed again after the last fix, with seed 1203, on an unoptimised build of `aafcf39c`. `cargo run --release -- demo` worked in a fresh clone of `dcd643d3`.
 
 These leads have no case:
 
