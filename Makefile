@@ -8,7 +8,7 @@ ifneq ($(word 2,$(shell PATH="$(PATH)" rustc --version 2>/dev/null)),$(RUST))
 export RUSTUP_TOOLCHAIN := $(RUST)
 endif
 
-.PHONY: test quick formats settings fuzz lint tools compare oracle regress dbt-suite tpch tpcds
+.PHONY: test quick changed formats settings fuzz lint tools peers compare oracle regress dbt-suite tpch tpcds loops
 
 # For example: make test SUITES="unit edges". tools/suites/suites.py lists them.
 test: tools
@@ -18,6 +18,11 @@ quick:
 	cargo fmt --all --check
 	cargo test --workspace --locked --lib --bins
 
+# The bug cases of the areas that the working tree has touched. For example: make changed BASE=HEAD~3
+changed: tools
+	cargo build --locked --bin silt
+	.venv/bin/python tests/bugs/run.py target/debug/silt --changed $(BASE)
+
 lint: tools
 	.ci/lint-python
 	cargo fmt --all --check
@@ -26,9 +31,15 @@ lint: tools
 tools:
 	.ci/install-tools
 
-# The benchmark against Silt and its peers, drawn. For example: make compare OPTIONS="--size full"
-compare: tools
+# What `make compare` needs and the tests do not. Pinot wants Java 25 in JAVA_HOME.
+COPY_JARS := mvn --quiet --batch-mode org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies -DincludeScope=runtime
+peers: tools
 	.venv/bin/pip install --quiet --disable-pip-version-check chdb==4.6.0 matplotlib==3.11.2
+	$(COPY_JARS) --file tools/peers/java/pom.xml -DoutputDirectory=$(CURDIR)/target/peers/pinot
+	$(COPY_JARS) --file tests/tools/kafka/pom.xml -DoutputDirectory=$(CURDIR)/target/peers/kafka
+
+# The benchmark against Silt and its peers, drawn. For example: make compare OPTIONS="--size full"
+compare: peers
 	cargo build --workspace --locked --release
 	.venv/bin/python tools/peers/compare.py $(OPTIONS)
 
@@ -59,6 +70,10 @@ regress: tools
 dbt-suite: tools
 	cargo build --workspace --locked
 	.venv/bin/python tests/dbt/run.py target/debug/silt whole-suite
+
+# The CPU of each hot loop for a row, beside its floor. For example: make loops LOOPS="apply index" SEED=7 PROFILE=dev
+loops:
+	cargo bench --locked --profile $(or $(PROFILE),release) -p silt-loops --bench loops -- $(LOOPS)
 
 # TPC-H against stock DataFusion. It needs 25 GB of memory and of disk. For example: make tpch OPTIONS="--scale 1"
 tpch:

@@ -2,6 +2,280 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The twenty-third round
+
+One model audited the changes from `fc5563e5` to `8e329962`, of which it had written none. The machine's load was 40 to 230 and its clusters had six cores, so no wait is a measurement.
+
+**No acknowledged write was lost in a run, no answer was wrong, and no hidden row leaked. One attack made rows expire early, by code that is older than these changes. That was [fixed afterwards](sort-keys-and-expiry.md#which-clock).**
+
+### The runs
+
+The frozen list and the interface promise what they did in the last round. The documents add [four promises](../docs/promises.md#waits-refusals-and-replays), and that a late claim stops no load.
+Each run was of `zones.py --seconds 90 --defaults --tenants --appends`, so it had views, policies and backups, which it restored. `--leases` searches for expired rows every 200 ms.
+
+| build | options | seed | faults | requests | result |
+|---|---|---|---|---|---|
+| `546bb1a2` | `--kafka --mosaics --leases` | 23001 | 3, of which two were `broken_pledge` | 17,407 | passed |
+| `546bb1a2` | `--large --kafka` | 23002 | 8 | 30,256 | passed |
+| `546bb1a2` | As 23001, with kills, pauses, cuts, power cuts, and old and empty disks | 23003 | 10 | 13,904 | passed |
+| `8e329962`, after the last fix | As 23001, with pauses, cuts, old and empty disks, and the loss of each zone in turn | 23004 | 10 | 24,419 | passed |
+
+In each the large join spilled about 600 MB, and look-ups peeked. None divided a rollup, merged a key index or shared a tail call, which take forced settings at this size.
+The probes `commands` and `an_export_is_whole…` passed on `546bb1a2`.
+
+**The upgrade from `89f9c351` was not run again,** since no build of it was at hand. Its script no longer asks the older build for the join that [failed it](#the-twenty-second-round). That mend has never run in an upgrade.
+
+### The attacks
+
+These were throwaway scripts with default settings, on `546bb1a2` unless another build is named.
+
+| attack | judge | size | result |
+|---|---|---|---|
+| Quotients of 15 kinds of column: at the edges of groups, of 10^15 and of 2^53, with exact halves, up to 1,001 places, `NaN`, nulls, and zeros in dead rows and under filters. Their sums and averages in groups, windows, outer joins and a view. Distinct counts of functions of texts. | PostgreSQL 15, as text | 1,926 queries and 2.3 million values, 519 of the queries with distinct counts. Of 85 sampled plans with a sum, 68 fused it. The first 1,187 queries ran on their author's build. | Every digit agreed. Two queries divided constants by zero under a false filter: PostgreSQL fails as it plans, and Silt answers for no rows. |
+| `NaN` of both signs, `-0` and infinities in filters, lists, joins, extremes and top rows, in tables of three orders whose blocks each have their own odd value | PostgreSQL 15, taking `-0` for `0` in results | 6,816 answers, half of them on `fc5563e5` | All agreed. |
+| The same constants against Bloom filters | PostgreSQL 15 | 520 answers, with 926 blocks ruled out | All agreed. Only integers and `NUMERIC(p,s)` got such filters, and neither holds `NaN` or `-0`. The attack above had ruled out no block. |
+| Eight views of 1.3 million changing rows, while one of four query nodes returns alone, three are paused, the delta returns late, the store is away, and the fleet shrinks to one | A scan in the same snapshot | 848 answers | All agreed, and the slowest took 3 s. The lone node had all eight rollups after 26 s. |
+| A stream of 100,000 changes a second under an automatic rollup that is read every four seconds | The same | 36 answers | It was dropped after 128 s, and all agreed. |
+| Large queries from 16, 70 and then 12 clients, on two cores | Their answer alone | 25 s each | Only the 70 were refused, with `53000`. None hung. |
+| A Kafka snapshot whose replay reaches each partition up to 16 s late, with kills and `RESUME` | A map; no row may go back | 27 histories, six of them on `8e329962` | All ended equal. Five asked about the replay, each with a partition 16 s late, and were copied again. |
+| A `ttl` under libfaketime: a minority ahead, with a right log node dead too; a majority ahead; all behind and then ahead; restores from a backup and in place; a backup of a held cluster; `expiry = off` across a restore | 1,000 young rows, and an old one | 14 steps, on `fc5563e5` | No young row expired. The log node with the wrong clock never led. |
+| The same, with a jump while no table has a `ttl` | The same | 2 orders | **All 1,000 young rows expired.** |
+
+**The finding.** The clocks are watched only while a live table has a `ttl`. Drop the only such table, restart every node 20 hours ahead, and `UNDROP` it: expiry is on, and deletes rows that had 12 hours left.
+`RESET (ttl)`, a jump and `SET` do the same, on `fc5563e5`. The interface says that after a jump nothing expires until an operator agrees. The manual spoke only of "the first `ttl`", and now states the limit.
+These are ordinary deletes, so history should have the rows, but that was not tried.
+
+### Changed tests
+
+This round read every change to a test in that range, but for those of `tools/peers`, and ran none of them. It saw no way for one to fail by chance. But the author of Y-41 then found two by repeating it, where a `TRUNCATE` meets the snapshot, so that reading had missed them.
+
+| change | verdict |
+|---|---|
+| Tests of rollups (`d7074e40`) | As strict or stricter. The reader that overtakes a rollup now shows that the rollup needed the store. |
+| A zone's calls (`84f45e63`); objects for each checkpoint (`dba3490f`); the rewrites (`d0681335`); five set-ups of sources (`4ce2bc54`) | As strict, with the same limits. |
+| Y-41's random case may stop at a late replay (`0b1e354f`) | **Looser, but the old case was wrong:** no reader can tell a late replay from an idle partition. The allowance is wider than the silence, since its ten seconds include the wait for the snapshot's end. It was accepted because three forced cases hold the mended orders with no allowance. |
+| The same case, beside a `TRUNCATE` (`8c949b5c`, `d0713e9a`) | It excuses a missing question only if the topic shows the `TRUNCATE`. In that order alone, both mirrors may hold a large value until the next snapshot, where one could. Rows are checked as before. |
+| The new `the_first_node_of_a_fleet…` | Sound but weak. It counts the rollups when the first is ready, so a node that went on to build all twelve could pass. The unit tests of homes carry that claim. |
+| `rows_that_die_on_the_disk…`, which had had no second reader | Sound. One good round passes it, so it would miss a block that is read whole now and then. |
+| The seeded tests of peeks, likewise | Sound, and the same in every run. The tablet's test leaves out compacted chunks. |
+
+**Not audited:** the late claim of an export, the memory grants of rows between nodes, and the price of a waiting reader's scan, which were read but not aimed at; `netfaults.py` and the other probes; and every figure of speed.
+
+## The twenty-second round
+
+One model audited the changes from `89f9c351` to `8db45afe`, of which it had written none. It read the engine's changes for lost rows, wrong answers and leaks, and then attacked them.
+The machine's load was 50 to 230 and each cluster had three cores, so no wait was judged but by the scripts' own limits.
+
+**No acknowledged write was lost, no answer was wrong, and no hidden row leaked. One run failed, by a `53200` that the older build gave before it was upgraded.**
+
+| change | could break | checked by | that it ran |
+|---|---|---|---|
+| Log entries by column; direct `COPY` | P1, P21, P33 | `mosaics`: racing versions of a row of eleven types, in batches of 2 to 3,000 rows, with each column in several encodings. | No counter. 1,445 batches were acknowledged on the last build. |
+| Summaries, kernels, leaders, a table's ends and joined ranges | P16, R1 | `shortcuts`, as the owner and as a bound role. | 286 pairs of answers on the last build |
+| Expiry; a new sort key | E1, E3 | `leases`, with a search every 200 ms. | 407,000 rows expired in seed 22013 |
+| Look-ups that peek at writes which are not yet applied | P11, P13, P102 | The look-ups of `tenants` and `mosaics`. | 1,793 keys there |
+| Rollups in shards, built in rounds | P43, P97, P98 | `ranges`, `tenants`, `appends`, `leases`. | 66 divisions and 1,416 rounds, **only with forced settings** |
+| The merged key index; the budget of tail calls; copies in memory | P11, P14, P103 | `tenants`, `appends`. | 24,324 look-ups, 3,591 shared calls and 13 MB, **only with forced settings** |
+| Memory grants, and joins that spill | P47, P68 | The large join of `tenants`; `a_query_is_right_or_out_of_memory`. | 600 MB spilled by that join |
+| Data version 18 | P10 | `--upgrade-from`: every node of a running `89f9c351` is killed under load, and starts on the new build. | Twice, with views, a Kafka source and backups |
+
+The forced counters are from seed 22012. It had [the last round's forced settings](#the-twenty-first-round), and these:
+
+```
+delta_client.peek_after=0s engine.max_rollup_shard_bytes=8KiB engine.max_rollup_round_time=0s engine.arrangement_bytes=64MiB
+```
+
+Each run was of `zones.py --defaults`. The builds that have no commit here were their authors' own, from before they landed. Some of the faults, such as `broken_pledge`, are a long series of kills and cuts.
+
+| build | options | seed | faults | requests | result |
+|---|---|---|---|---|---|
+| `89f9c351`, then `284fcf47` | `--tenants --appends --mosaics --kafka` | 22002 | 8 | 33,537 | passed |
+| `284fcf47` | `--tenants --appends --mosaics`, forced as in the last round | 22003 | 3 | 31,307 | passed |
+| expiry | `--leases --kafka`, with frequent folds | 22004 | 5 | 5,392 | passed |
+| shards | `--tenants --appends`, with small shards and frequent folds | 22005 | 3 | 29,994 | passed |
+| peeks | `--tenants --mosaics`, with every look-up peeking | 22006 | 2 | 12,769 | passed |
+| dead rows read in place | `--tenants --appends`, forced as in the last round, with 16 MiB of cache | 22007 | 5 | 7,386 | passed |
+| memory grants | `--tenants --appends --mosaics --leases` | 22008 | 5 | 18,095 | passed |
+| arrangements | The same, with the four settings above | 22009 | 5 | 10,589 | passed |
+| `8db45afe` | `--tenants --appends --mosaics --leases --kafka` | 22010 | 2 | 18,880 | passed |
+| `89f9c351`, then `8db45afe` | `--tenants --appends --mosaics --kafka` | 22011 | 6 | 21,632 | **one `53200`, before the upgrade** |
+| `8db45afe` | `--tenants --appends --mosaics --leases`, forced | 22012 | 5 | 18,160 | passed |
+| `8db45afe` | As 22010, with kills, pauses, cuts, old disks and power cuts | 22013 | 9 | 26,494 | passed |
+| `8db45afe` | `--large --tenants` | 22014 | 7 | 30,027 | passed |
+| `8db45afe` | `--tenants --appends --mosaics --leases`, with empty disks | 22015 | 8 | 17,664 | passed |
+
+**The failure of 22011 is the older build's.** The large join of `tenants` ran out of memory 32 s before the nodes were replaced, as their logs show, and `89f9c351` cannot spill a join. Every other check of that run passed, and it was not run again.
+The script is wrong to ask an older build for that join, and has not been mended. So `--upgrade-from` with `--tenants` can fail in this way. The last round's `53200` did not come back on any newer build.
+
+With `engine.memory_bytes=24MiB`, a join whose small side is read inside the scan gets `53200` and does not spill, on `284fcf47` too. That is now part of the known issue O-62.
+
+### Attacks without faults
+
+These were throwaway scripts, on `284fcf47` or on their authors' builds. None found a wrong answer.
+
+| attack | judge | size |
+|---|---|---|
+| Random dashboards on a star of up to 1.1 million orders that churns, with views and held snapshots | DuckDB | 3,210 answers |
+| Appends among versions, clones, restores, wiped nodes, open transactions and backups | A map | About 70 steps |
+| Look-ups of 1 to 300 keys that peek behind commits of 120,000 rows, in joins, under a policy, and across `ALTER TABLE` | Arithmetic | 844 answers |
+| Bloom filters and top groups, across deletes, widening, a restore, eviction and a new sort key; partly on `8db45afe` | The plain plan | 900 answers |
+| Divided views whose keys are of eleven types | A scan | 78 answers |
+| A `ttl` across renames, restores, clones, policies, rollbacks and bad values | The document | About 100 statements |
+
+### Planted faults
+
+One unoptimised build of `284fcf47` had fifteen faults, each behind a value of an environment variable.
+
+| fault | caught by |
+|---|---|
+| A summary keeps a retired file; misses one dead row; counts the edge of a window | `random_queries_agree_with_reuse_on_and_off`, within 16 s each |
+| A summary that was left behind by a round goes on | The simulation, in 1 of 20 seeds. The cluster test in which nodes come and go missed it. |
+| A summary counts blocks whose tombstones the node has dropped | **Nothing,** in that cluster test and 18 seeds. Reading such a block seems to fail, which gives the summary up, so it may change no answer. |
+| The budget of calls is ignored; a shared call loses a tombstone | `past_its_budget_a_node_shares…` |
+| Leaders ignore `dense_rank`, or drop a batch when memory is short; `lag` keeps too few rows | The windows' unit tests |
+| The first groups lose their nulls; a null bound is kept | `the_ends_of_a_table…`, the second only by how much it read |
+| `max` ignores its `FILTER`; the kept side of an outer join is narrowed; merged ranges end too early | **Not by that case.** The new [`joined_ranges`](../tests/bugs/sql/joined_ranges.py) catches these three, and the two above. |
+
+`--sabotage rows`, with seed 22001, was noticed by every client that it harms, `mosaics` among them. The check of `leases` has only [planted records](../tests/audit/test_tenants.py).
+
+### Changed tests
+
+This round read every change to an existing test from `284fcf47` to `6d79ea91`. **Two were [loosened after they failed](flaky-tests.md#four-failures-after-many-changes-met), and the audit does not find them as strict as before.**
+
+- Y-41 is a fault test. It now answers one question about a replay with `RECOPY`, where it failed. The cause is a guess, and the new path has never run. A new copy also replaces the rows that the step would have compared, so the stop is still unexplained. That change has been undone.
+- `the_tasks_of_a_spread_query_share_one_limit_on_each_node` allows 1.5 times the limit, where it allowed 1.25. The engine was designed for that before the test failed, and one account for all tasks is still checked. But a query may now hold more than it could.
+
+The others lost no check of their rows:
+
+- `queries_whose_exchanges_spill_come_to_an_end` now fails after a minute without progress, and not after a minute in all. It still catches a deadlock, but has no limit of its own for a query that computes for ever.
+- `a_reader_scans_if_that_is_quicker…` asks again if an answer took ten seconds. `a_rollup_that_is_no_longer_used…` accepts a rollup of any name.
+- The cases of dumps pass over one notice, and two tests in `hangs.rs` shrink the Bloom filters' budget with the others.
+- The simulation's SQL clients draw two more numbers, so their old seeds give new runs. Its appends are now in `EVERY_MIX`.
+- The probe `a_query_is_right_or_out_of_memory` looks for leaked memory with `string_agg`, since its join now spills. The audit made that change, and the author of the memory grants checked it.
+- The new `under_a_throttled_store_one_scan_fetches…` needs two short scans to begin within 20 s of the last throttling, so a stalled machine could fail it.
+
+**Not audited:** an upgrade of a large table, or of sources other than Kafka; wrong clocks and restored backups under a `ttl`; `netfaults.py`, and all probes but one; the memory grants' code, which was run but not read; and every figure of speed.
+
+## The twenty-first round
+
+One model audited the changes from `9c2db437` to `b040db5d`, of which it had written none. The machine's load was 140 to 190, so no wait was judged but by the scripts' own limits.
+
+**No acknowledged write was lost, and no answer was wrong. Two runs failed, because a join that should spill got `53200`.**
+
+| change | could break | checked by | that it ran |
+|---|---|---|---|
+| Row-level policies | R1, P37, P74 | `tenants`: three roles, bound by a setting, a subquery and a policy that is altered among the writes. | Their answers. |
+| The merged key index | P14, P22 to P24 | `tenants`, whose keys are random, and `silt check`. | 238,574 look-ups, but **only with forced settings** |
+| Log entries by column; apply in turns; the log's beats | P1, P4, P13, P21 to P23 | Every writer. `tenants` sends from 3 to 150,000 changes at once, with deletes, nulls and partial upserts. | No counter. Its sizes are on both sides of the threshold. |
+| Zstandard in files and packs | P6, P7, P21, P110 | `tenants` checks its long texts. Delta nodes are wiped, and backups are restored. | No counter. |
+| Sketches, masked sums, and columns that grow in place | P16, P17, P20 | `tenants`: amounts with outliers, ranges that end on the edge of two bytes, and old snapshots. | No counter. The processor had AVX-512. |
+| One summary for a node's share | P16, P17 | `tenants` and `strata`, with reuse off, on and forced. | 117 million rows reused, 15 million corrected and 37 summaries given up |
+| Tails with the listing; one replica for a snapshot | P11, P12, P55 | The small table that is the clock of `tenants`. | 102 MB fetched ahead, which includes following |
+| The budget of tail calls | P11, P13 | `strata`, `tenants`. | 2,375 shared calls, **only with forced settings** |
+| Copies in memory | P102, P103 | The look-ups of `tenants`. | 53 MB, **only with forced settings** |
+| Loads that append | P1, P14, P35, P40, P45 | `appends`: keys that interleave, clashes, a racing writer and a view. | 61 appends on the last build, and 23 refused clashes |
+| Joins that spill; new pruning | P16, P68 | `tenants`: a join of two wide sides, and four ways to write a bound of time. | 663 MB spilled by that join, with no filter |
+| The names of jobs' folders | P8, P59 | The ending of `netfaults.py`; `silt check` after collection every second. | Every file has such a name. |
+| Data version 18 | P10 | `old_data.py`. | |
+
+The counters are lower bounds, from seeds 21009 and 21010. With default settings, tables of this size never reach three of the paths. The *forced* settings do:
+
+```
+delta.merge_indexes_ratio=0 delta.index_cache_bytes=256KiB delta_client.max_tail_calls_per_second=2
+cache.young_bytes_per_second=0 cache.young_age=40s cache.memory_bytes=48MiB history.retention=60s
+fold.fold_interval=3s fold.min_fold_bytes=20000 fold.small_tablet_bytes=20000 fold.checkpoint_interval=4s
+fold.gc_interval=1s fold.sweep_interval=5s
+```
+
+Each run of `zones.py` had `--defaults`, views and backups. The builds that have no commit here were their authors' own, from before they landed.
+
+| build | script | seed | faults | requests | result |
+|---|---|---|---|---|---|
+| the log by column | `zones.py --kafka` | 21001 | 10 | 60,235 | passed |
+| about `dfda2fe5` | `zones.py --tenants` | 21002 | 12 | 17,474 | passed |
+| about `c5e59afb` | The same, forced, but with 20 tail calls a second | 21003 | 9 | 13,439 | passed |
+| the new summaries | `zones.py --tenants --large`, with 2 tail calls a second | 21004 | 13 | 33,065 | passed |
+| appends, and the log by column | `zones.py --appends` | 21005 | 16 | 19,735 | passed |
+| `b040db5d` | `zones.py --tenants --appends --large --kafka` | 21009 | 29 | 92,284 | passed |
+| `b040db5d` | `netfaults.py --defaults` | 21007 | 12 | 65,589 | passed |
+| `b040db5d` | `zones.py --tenants --appends --large`, forced | 21010 | 24 | 118,960 | **two `53200`s** |
+| `b040db5d` | `zones.py --tenants --appends --kafka`, with faults of zones and disks | 21011 | 9 | 81,060 | **one `53200`** |
+| `78b8c10c` | `zones.py --tenants --appends`, for 90 s, run by the author of that commit | 21020 | | 48,136 | passed |
+| `b040db5d` | `old_data.py`, on the archive of version 17 | 21017 | 26 | 7,040 | passed |
+| `b040db5d` | The same for version 15 | 21015 | 30 | 8,718 | passed |
+
+**The failure is open.** The message is "out of memory in a function's result", when the query holds 126 to 132 of its 144 MiB. All three had `silt.distribute = never`, `repeat(note, 12)` under both sides of
+the join, and an `EXISTS` on a table of one row above it. A guess is that the join leaves too little for the functions beneath it. The same shape did not fail in 15 tries on a node with no other client.
+It fails cleanly, as P68 asks, but the documents say that a join on `=` spills. The check is unchanged, so `--tenants` fails now and then until this is mended.
+
+The checks can fail. `--sabotage rows`, with seed 21006 on `dfda2fe5`, changed a few amounts by 4 and added a policy that lets a few more rows through. Both were noticed, as were the older harms.
+`old_data.py --sabotage` was noticed too. The check of appends has only [planted records](../tests/audit/test_tenants.py).
+
+What failed in the audit itself:
+
+- The first run of seed 21007 killed a node while the recorder was still making its tables, and so recorded nothing. `netfaults.py` now waits for it.
+- The first run of `old_data.py` left the cluster on its archive's ports, so no client reached it. That now fails the run.
+- Seeds 21002 and 21008 were first run on builds with no policies and no spilling, and stopped there.
+
+This round also read the changes to existing tests, up to `cac848d3`. No fault test lost a check of its rows. These are less strict, or cover something else:
+
+- The simulation's loads may now be refused by a disk that is made to fail. Only that message is allowed.
+- The simulation's `tiny_delta` always merges indexes, and its random settings draw one more number, so old seeds give new runs. Its appends are not in `EVERY_MIX`, so they meet neither the default history nor the test of exact replay.
+- `a_scan_fetches_only_what_it_lacks` allows no miss or one, where it required one. It now requires that some bytes came.
+- Two tests in `round_trips.rs` now use a big table, so nothing counts a small table's calls exactly.
+- The test of the commit delay required no wait with two nodes, and now allows 1 ms.
+- `memory.rs` expects an answer from two joins that got `53200`, and one of them has 15 million rows a side in place of 100 million. Its `lag` now has an offset that must still fail.
+
+**Not audited:** an upgrade from a running older build, since there was no such binary: the archives are small, and their first start had clients but no faults. Sources other than Kafka; policies on mirrors and in the past; `silt.max_source_lag`;
+`silt load --resume`; the new sorts and windows; the probes of `interface.py`; stalled disks and lost unsynced writes; and every figure of speed. Expiry is not built.
+
+## The twentieth round
+
+One model audited the changes since `89f9c351`, of which it had written none. The machine's load was 20 to 320, so no wait was judged but by the scripts' own limits.
+The *first* build is an unoptimised one of `b508989e`, or within a few commits of it. The *second* is optimised, and adds held columns and the trimming of dead rows. Only the last run had the later fixes.
+
+| change | could break | checked by |
+|---|---|---|
+| Counters in the catalog | P34, P91, P181, P190 | `successors`: three clients draw keys, while another copies, clones, swaps, truncates and drops their tables. `serials`, `stage`. |
+| The fence for moved columns | P25, P36, P45 | `successors`: an insert is open across `ADD`, `UPDATE` and `DROP`, or across `DROP` and `ADD`. `migrate`. |
+| One type for a parameter | P19, P37, P101 | Only the older clients' prepared statements. |
+| Heartbeats on their own threads, warming, and a slow leader's handover | P5, P16, P52 to P55, P58, P80 | The answers and the recovery of every run. Nothing was timed. |
+| Admission and the advisor | P45, P47, P68, P97, P197 | `overload`; the codes of every refusal; `ranges` and `strata`, beside Silt's own rollups. |
+| Trimmed dead rows | P2, P13, P14, P16 to P18, P98, P103 to P105 | `strata`, while query nodes are added, retired, lost in pairs, and restarted on old and empty disks. |
+| Marks and held columns | P126, P156 to P162, and the interface's held columns | `topics`. `holds`: new columns are released by `FILL` or by records, and each read must be refused or right. |
+| Run ids in backups | P110, P173, P174 | `trails`: backups with `--keep` through restarts, each then checked, and some restored. |
+| Parked records of DDL | P121, P212, P213 | `each_ddl_has_one_record…`: tables are dropped under a full log, and then leaders and query nodes are killed. `successors`. |
+| Data version 18 | P10, P190 | The upgrades below. |
+
+**No client of the audit would have reached the dropping of other nodes' blocks.** That needs over two million rows in one table's files. So [`strata`](../tests/audit/cuts/strata.py) rewrites a table of three million,
+and compares every read with a model: fresh ones, those of a view, of `REPEATABLE READ` for up to 90 s, of named snapshots and of clones. The nodes' counter of refills shows that the path was taken.
+
+| build | script | seed | faults | requests | result |
+|---|---|---|---|---|---|
+| first | `netfaults.py --defaults --default-history` | 20001 | 12 | 30,081 | passed |
+| first | `zones.py --defaults --large`, upgraded | 20003 | 14 | 18,180 | passed |
+| first | `pairs.py`, and `each_ddl_has_one_record…` | | | | passed |
+| second | `zones.py --defaults --large --kafka`, upgraded | 20004 | 25 | 42,649 | passed, with at least 421 refills |
+| second | The same with no upgrade, caches of 32 MiB, one copy of each block, and a fold every 2 s | 20005 | 25 | 79,586 | passed, with at least 822 refills |
+| second | `netfaults.py --defaults --default-history --keepers 1 --rewriters 1`, upgraded | 20007 | 13 | 73,102 | passed |
+| `a90895dc` | `zones.py --defaults --large --kafka`, upgraded | 20009 | 24 | 87,563 | passed, with at least 336 refills |
+
+A few faults found their node taken by another, and did nothing. An upgraded run of `zones.py` begins on `89f9c351`, and has faults and a backup there. All nodes are then killed under load, with no `CHECKPOINT`, and further faults hit them as they start.
+
+**No acknowledged write was lost, and no answer was wrong.** The checks can fail:
+
+- `--sabotage rows`, with seed 20006, was noticed for each of its harms. Among them were a changed row of the large table, a counter that went back, deleted records of DDL and a wrong `FILL`.
+- A build from before the counters and the fence, with seed 20002, gave 1,530 keys twice and left six nulls across moves.
+- On `89f9c351`, `each_ddl_has_one_record…` finds drops with no record.
+
+What failed in the audit itself:
+
+- Seed 20002 also called 17 reads of clones wrong. The clock was then in a table of its own, and two `CLONE`s of one transaction each have their own snapshot. They are promised only to commit together. The clock is now a row of the large table.
+- The trial of parked records first used `COMMENT`, and too few were acknowledged. Only a `DROP` may pass the log's budget.
+
+**Not audited:** the types of parameters; counters across dumps, restores and `UNDROP`, or with other roles; a backup from an image; a damaged table that is dropped; Kafka's questions, renames and changes of type,
+and faults of its brokers; MySQL; a PostgreSQL source across the upgrade; the console; and every figure of speed. The probes of `interface.py` and `silt chaos` were not run, and no disk was stalled or lost its unsynced writes.
+
 ## The nineteenth round
 
 Four independent testers, all models, tried `9339b63e`, and divided all 235 promises among them. The first three showed that their checkers catch a planted fault. The machine's load was 100 to 500.
@@ -369,7 +643,7 @@ A `REPEATABLE READ` transaction that begins with `LOCK` has its snapshot from th
 By reading, the simulation's faults would catch neither A-1 nor L-5, and neither is among its planted bugs: it never replaces a log node whose old process runs on.
 [The log's own tests](../crates/log/tests/cluster/replacements.rs) do, with scripts for both and with random faults.
 
-This round did not run `faults.py`, `silt chaos`, the differential tests of queries, or the other cases of `tests/bugs`. Other testers' finds of the same days are in [the journal](README.md#bugs), and the verdicts count only those that are open.
+This round did not run `faults.py`, `silt chaos`, the differential tests of queries, or the other cases of `tests/bugs`. Other testers' finds of the same days are in [the journal](bugs/README.md), and the verdicts count only those that are open.
 
 ## The tenth round
 
@@ -505,7 +779,7 @@ Three of the new probes failed at first through their own mistakes: an export as
 | [A-36](bugs/a-36-a-chase-never-ends-under-a-flood.md) | A delta node with tiny caches, which is given a tablet under a flood, stays `starting` until the flood ends (P58). | Fixed. |
 | [A-37](bugs/a-37-traded-addresses-fail-a-shuffle.md) | A query in stages failed with `XX000` just after two query nodes had traded addresses (P47). | Fixed. |
 
-Each has [a case](../tests/bugs/audit.py), and each was there at `0696dfe`, but for the leader's exit. After the first run the audit came to restart a node that has exited unasked, once it has recorded that, so that a run can find more.
+Each has [a case](../tests/bugs/log/audit.py), and each was there at `0696dfe`, but for the leader's exit. After the first run the audit came to restart a node that has exited unasked, once it has recorded that, so that a run can find more.
 
 This round dropped no unsynced write, stalled no disk, and did not repeat `--sabotage`. It did not run `silt chaos`, the simulation, the differential tests, or the other cases of `tests/bugs`.
 
@@ -563,7 +837,7 @@ That auditor also tried to break the latest fixes, and found K-40 and K-44. K-41
 | A-22 | A delta node that restores a large checkpoint onto a full disk passes its `--memory` (P67). | Open. |
 | A-23 | What is left of A-20: the snapshot still fails if any right has been revoked too, however unrelated. | Open. |
 
-Each has [a case](../tests/bugs/audit.py). **The `CHECKPOINT` of run 27015 has none, and is not explained.** Writes had been refused for about 100 s before it, a restarted delta node
+Each has [a case](../tests/bugs/log/audit.py). **The `CHECKPOINT` of run 27015 has none, and is not explained.** Writes had been refused for about 100 s before it, a restarted delta node
 was still lagging, and the machine's load was up to 140. A simpler flood with the same restarts and delta settings did not repeat it: `CHECKPOINT` took 17 s, and 22 s on `d69194e`.
 
 Two older probes changed. `statements` expected an upsert that its version voids to return the stored row, on which the documents were silent; by P39 it now must return none.
@@ -876,3 +1150,15 @@ is not confirmed. Neither the fourth nor the fifth round, nor their 26 chaos run
 
 To show that the checker can fail, a whole cluster's disks and store were once put back by two seconds under the recorder. It reported 165 lost or stale reads. When rows
 were duplicated, deleted and changed behind the clients' backs, it reported nine kinds of violation.
+
+## Counts behind the verdicts at `89f9c351`
+
+[The verdicts](../docs/promises.md) name their evidence. These were its particulars.
+
+- **P65.** 32 copies of a real cluster's bucket, most taken during faults, each had exactly the rows of the transactions that it records.
+- **P80.** A joiner that the store refused every file was given work after 120 s, and a leaver whose share nobody loaded exited after 90 s.
+- **P108.** Some forty statements, tried once. They found [A-202](bugs/a-202-a-strangers-table-opens-the-past.md), which is fixed.
+- **P111.** Fifteen restores under load had whole transactions, and old log nodes that woke stopped with the reason. No old delta or query node was woken.
+- **P112.** Four loads on PostgreSQL, MariaDB and MySQL, whole and in shards, were right at 3,200 reads through faults of both sides.
+- **P8.** The store is listed every second, and no name came to stand for other bytes.
+- **P68.** `sort`, whose keys of 230 MB never brought `53200`.

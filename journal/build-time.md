@@ -116,3 +116,16 @@ The whole of `make test`, already built and on the idle machine, took **9 min 32
 
 The SQL cases of fixed bugs share servers, twelve to a pair. For 36 of them, three at a time, with an unoptimised binary on a very busy machine, alternating
 runs took 39, 41 and 46 s with servers of their own, and 17, 18 and 16 s sharing.
+
+## Splitting `query` again
+
+At `89f9c351`, `query` had 29,983 lines of an allowed 30,000, so new code went wherever it fitted. The parser and the passes over syntax named the rest of the crate in only three files, for two questions about
+roles and one about a function's argument. They became `syntax`, with those three functions and three files of `sql` that served only them. It stands above `exec`, because two of its files read a query's settings.
+Raising the limit was not considered, and no time was taken before or after.
+
+One trap: Clippy's ban on parsing printed SQL names functions by their paths, and is silent about a path that no longer exists. Only the `expect` marks at its exceptions showed that the move had switched it off.
+
+## Recording the formats
+
+The tracer of formats chose each enum's variant at random, and repeated that until it had seen them all. With an unoptimised build, the log's records had not been made after eight minutes. It now remembers which
+variants enclose an enum with unseen ones, and chooses among those. The same test takes three seconds, on a busy machine, and the records are the same.

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-A directed review of `d69194e` found about 130 bugs, and later reviews found more. This page gathers what their fixes cost. [Each bug's page](README.md#bugs) has the detail.
+A directed review of `d69194e` found about 130 bugs, and later reviews found more. This page gathers what their fixes cost. [Each bug's page](bugs/README.md) has the detail.
 
 ## Speed
 

@@ -36,7 +36,7 @@ A query node now keeps probing one worker of each other zone, and gives workers 
 
 ## With real processes
 
-`tests/bugs/time_zone_loss.py` gives the longest gap of a client that asks every 20 ms. These are two rounds of an unoptimised build, at 2,000 changes a second, on nine cores of a busy machine.
+`tests/bugs/log/time_zone_loss.py` gives the longest gap of a client that asks every 20 ms. These are two rounds of an unoptimised build, at 2,000 changes a second, on nine cores of a busy machine.
 
 | fault | a write, s | a small read, s | a scan on all nodes, s |
 |---|---|---|---|

@@ -7,6 +7,7 @@ One such test refuses all the work beside it. Each of these was run many times a
 | `stores::a_node_with_the_wrong_store_stops_and_writes_nothing` | 7 of 192 | The system: [R-3](bugs/r-3-a-wrong-folder-is-swept.md) and [R-4](bugs/r-4-a-port-outlasts-its-node.md). | 0 of 192 |
 | `hangs::idle_cursors_give_up_the_budget_that_another_query_keeps_asking_for` | 8 of 25 | The test. It expected the first cursor to be ended, but any may go first, and one is enough. | 0 of 24 |
 | `log_disks::a_log_node_with_a_full_disk_acknowledges_nothing_and_comes_back_once_it_has_room` | once, and then 0 of 60 | Not known. Its message was not kept. | |
+| `memory::queries_whose_exchanges_spill_come_to_an_end` | once, and then one round of three | Probably [its limit on time](queries-that-finish.md#the-test-that-failed-once). | Not run many times. |
 | The two cases of I-5 that stop Kafka Connect | 3 of 32 | Connect. At `SIGTERM` its own hook waited for ever on its web server, whose hook had failed. The case now removes the connector, and kills the process. | 0 of 32 |
 
 The second now shows that the large query is refused first, and that some cursor was ended for its sake. A reviewer, a model, found our first replacement weaker, since any `53000` passed it. So it checks the message.
@@ -90,3 +91,124 @@ with three copies on two cores. It fails on `1cfe6aed`, which lacks the fix.
 | C-47 | The audit no longer excuses `XX001` while endpoints lead to different stores. That found [A-440](bugs/a-440-a-shuffle-in-a-copy.md). |
 
 The runner of the bugs' cases no longer tries again after an error or a hang. Its first whole run without that showed Connect's deadlock.
+
+## A replay that had a minute in all
+
+The test of the checker against DuckDB failed once, after 68 s on a busy machine. It gave every tile a due time of zero, and a tile counts as unanswered a minute after it was due.
+So the whole test had a minute, which nobody had meant. Each tile is now due when it is asked, and still has that minute. The test then passed in 69 s.
+
+## A fold while folding was off
+
+`a_small_table_stays_small_however_often_it_is_rewritten` once found another count of dead rows than it had made, with folding off. Its message did not say which, and does now. It then passed 18 times of 18
+on starved cores. Reading found one way to that result: the leader's last `CHECKPOINT` request outlived its term, but its record of having met it did not. So a node that was elected again folded every table.
+`paused_folds.py` shows that on the old build, and it is mended. We took that for the likely cause, and were wrong.
+
+The case failed again on another machine, now with its figure: 1,402,349 dead rows where 1,800,000 were made. A table that is created with eight tablets gives exactly that figure, every time. Each tablet then has 112,500
+keys, under `compact_live_rows`, and drops its mostly dead chunks in memory. So the table had split.
+
+It should not have: the bold split of a first load needs 1.6 million changes, and there were 900,000. But the scheduler added the changes that the delta had applied to those that query nodes' heartbeats called
+incoming. Just after a commit those are the same rows. It now takes the larger of the two. That probably also explains the eight tablets of `many_keys_cost_no_more_than_their_number` below.
+The case has splits off as well, since a slow host can split by rate. We had run it only on starved cores, and should have asked for the figure's arithmetic sooner.
+
+## Four failures after many changes met
+
+| test | cause | what was done |
+|---|---|---|
+| `a_task_that_fails_is_dropped_although_its_client_is_idle` | It makes every cache small that a query may fill, so that 400 MB fail it. The Bloom filters' budget was new, and large. | That is small too. |
+| H-13, a view with a join in a dump | `CREATE` now has a notice about costly reads, which the case took for an error. | That notice alone is passed over. |
+| `the_tasks_of_a_spread_query_share_one_limit_on_each_node`, 2 runs of 7 | Working memory may now take a query to 1.5 times its limit, and it held 164 MiB of 128. | **Its bound is looser:** 1.5 times, where it was 1.25. That the tasks share one account is checked as before. |
+| Y-41, renames and snapshots, once | A shard that had been copied from a blocking snapshot stopped to ask about a replay. No row was wrong. [Four orders of records](kafka-senders-and-stops.md#when-a-replay-is-over) cause that, and each now has a case. | We first had the case answer that question. A reviewer, a model, found that weaker, so it was undone. Three orders no longer stop the source. The case allows the fourth only if it has seen the topic be ten seconds late. |
+
+The next run, on a machine that was again overloaded, failed `the_autoscaler_follows_the_queue_and_restarts_nothing` with history on. One of the twelve clients that swamp its node was refused with `53000`,
+as admission does when a queue would take too long. That was the system's fault, and [so few clients now wait](overload-that-ends.md#a-few-clients-are-no-overload). The test is unchanged.
+
+That run also failed `a_reader_scans_if_that_is_quicker_than_waiting_for_its_rollup`, which we had thought mended. The answer was right and took 260 ms, and the rollup was ready, with two uses.
+[The rollup had answered](#a-rollup-that-needed-no-store).
+
+## Seven failures at a load of 200
+
+Two runs of the suites shared the machine with builds and an audit.
+
+| test | cause | what was done |
+|---|---|---|
+| A-22 | Its set-up waited for 30 MB in the bucket, which compressed packs no longer reach. | It waits until a checkpoint has the last write. |
+| A-822, an array that becomes null, full and null | The wait ended at the first null, and the check then saw the update after it. | A last row marks the end. |
+| L-114, a replaced bitmap | Its set-up's assertion had no message. By reading, a manifest is stored before its checkpoint ends, and a checkpoint that is open at a stop is taken again at the next start. | The set-up waits for the checkpoint's end, and the assertion says what it found. |
+| `a_page_in_order_of_a_uuid_or_a_text_reads_little` | Its bound was set on four cores. On 32 it read 12 of 19 blocks every time, probably because each thread reads one before any has found the limit. **That cost remains.** | The case fixes four threads. |
+| `many_keys_cost_no_more_than_their_number` | It once read 36 columns of blocks. That is what eight tablets would cost, so the table had probably split. This is not confirmed. | Splits are off in these cases, and the message has the tablets and files. |
+| `a_reader_scans_if_that_is_quicker_than_waiting_for_its_rollup` | The answer was right, but the read was not counted as overtaken. It passed 11 times of 11 on few cores. | See below. |
+| `a_shape_that_recurs_gets_a_rollup_which_hinders_no_ddl` | That run was stopped before it printed the message. It passed 34 times of 34 on the same build, and in the next run. | See below. |
+
+## Two tests of rollups
+
+Reading found these ways to each failure. Neither run left enough to say which it took.
+
+| test | cause | what was done |
+|---|---|---|
+| `a_reader_scans…` | The system. Before it scans, a reader asks whether the delta has its snapshot, and waits again if that call took 40 ms. So with a slow machine, or a delta that is far away, it asked until the limit of ten seconds, where it is not counted. | It asks no more once the answer was yes. With calls of 60 ms it waits under 0.3 s in a unit test. |
+| | The test. After 20 s of the outage the rollup's reads fail, and after 30 s it is suspended. A reader then scans without waiting. | Both limits are ten minutes there. A read that took ten seconds is asked again, and any other must be counted. |
+| `a_shape_that_recurs…` | The system. The shortest lease was 120 of the advisor's intervals, so 12 s in these tests, and is renewed after half. A pause of 6 s could drop the rollup. The next had another name, for which the test waited two minutes. | A lease is ten minutes at least, as the manual says. Only `engine.max_rollup_idle_time` shortens it. |
+| | The system. A rollup that was being built when its column was dropped was remembered as too big, for 72 s in these tests and an hour by default. | One whose columns have gone is not. |
+
+Two neighbours had the same lease. One kept asking while it wrote, and no longer needs to. The other waits for a rollup to lapse, and now takes one of any name.
+
+## A rollup that needed no store
+
+`a_reader_scans…` takes the store away, so that its rollup cannot read the rows that die. It gave the node a cache of 2 MiB for 9 MB of vectors, and took that for proof that the store was needed.
+But its values were squares, and its two files had 39 and 27 KB. A file under 2 MiB is cached whole with its footer. The test passed only because its last scan had pushed both footers out. If a pass of warming
+came between that scan and the outage, they were back, and the rollup answered. The system was right. Our two earlier mends were real, but had missed this.
+
+| its steps, on a release build | the rollup answered, with two uses and no read of the store | the reader overtook it |
+|---|---|---|
+| squares, with no pause before the outage | 0 | 2 |
+| squares, with a pause of 3 or 12 s | 4 | 0 |
+| values that do not compress, with no pause or with those | 0 | 4, one of them 45 s into the outage |
+
+The files now have 5.5 MB. The test also waits until the rollup has begun to seek its rows, and checks at the end that it has found none.
+
+Reading the other tests of rollups found these orders. None has been seen in a run of the suites.
+
+| test | order | what was done |
+|---|---|---|
+| Four that count loads and builds | A rollup is saved at a checkpoint from just before its table's fold. Every row has moved since, so it is built, and not loaded. | They take a snapshot between the fold and the views. |
+| The same, after a restart of the cluster | The delta is away for all three tries of a small table's load, which is then given up for a build. That was the system. | A load is not given up while its table cannot be read. A new test keeps the delta away. |
+| `a_saved_rollup_that_is_damaged…` | The node is killed in a save. A rollup then has objects at two checkpoints, and the wrong ones are damaged. | It damages all of each rollup's objects. |
+| Two that count changed rows | A checkpoint falls before an update, and its save after. The holder undoes the update, and counts its rows again. | They have no checkpoints. |
+| `a_rollup_that_fails_is_suspended…` | The suspension ends between the queries for its state and for its reason. | One query asks for both. |
+
+One is left. `only_changed_rows_are_read…` counts a step twice if one rollup follows the other by over three seconds, which takes a stall that long.
+
+## A claim that came back
+
+`a_late_put_of_a_cancelled_export_spares_the_next_export` failed once in CI: the load of the second export got `55000`, since `_EXPORTING` was there. The cause was the system's. Our first guess, the store client's
+changes, was wrong: an export's puts are not hedged, and their retries had not changed.
+
+The test was written to hold back the puts of parts. But an export now puts its claim first, so what it holds is that put, and the copy that is sent five seconds later. Both land after the second export has ended.
+The cancelled export hears of one, and deletes the claim. The other usually landed before that delete. If the store is slower to sync it, it lands afterwards, and stays. The test could also load before the delete.
+
+| option | |
+|---|---|
+| The test waits for the claim to go, or deletes it | It would hide what a user meets: a sound export that cannot be loaded. |
+| The last sweep, a minute later, deletes claims too | It cannot tell whose they are, and loads fail until then. |
+| Loads no longer look for a claim | The parts' names show a whole export, but not those of an older release. |
+| **The claim holds its export's id** | A load passes over one that names another export, for one more read. An empty one still stops it. |
+
+A put that was sent twice can now also tell its own claim from a rival's, where all had the same bytes. The old test is unchanged. A new one forces the order, by holding the first put until both exports have ended.
+**What remains:** the late copy of a successful export's own claim still stops loads until it is deleted, as the manual says.
+
+## Found by reading the newest tests
+
+| test | the order that fails it | what was done |
+|---|---|---|
+| `a_query_node_reads_the_delta_in_its_own_zone…`, which then failed at a load of 330 | If it takes over ten seconds, the other zone's query node begins to follow the table, and rightly calls its own replica. With 0.7 s between rounds that had 11 calls, where four are allowed. A stop of the near replica for 2.5 s gave 3. | Top-ups are off there, and no node is marked as down. With both disturbances it had none. Its limits are the same. |
+| `every_answer_of_the_smoke_run_is_right`, not seen to fail | The cost of a change is taken over 1.7 s. If the log stalls for those, there is no change and no figure. | The benchmark's last sample waits for a change. With the log stopped then, the old build gave no figure and the new one did, in one run each. |
+
+## A run at a load of 100 to 390
+
+It failed four cluster tests of 420: that of a zone's calls above, one run of chaos, and these.
+
+| test | cause | what was done |
+|---|---|---|
+| `many_busy_tables_share_objects…` | The test. It divided all the objects by the checkpoints of the present leader, and there had been two elections. | It counts those of all three log nodes, with the same limit. With two forced elections it failed 2 runs of 2 before, and none of 2 after. |
+| `a_large_transaction_of_wide_rows…` | Its insert of 1.2 GB had no answer in 120 s, and no node logged a warning. The whole test took 51 s at a load of 200. So it was probably starved, but a hang is not ruled out. | Nothing. |
+| Chaos, with seed 1 | Not known. One statement of the client that alters a table and checkpoints had no answer in 120 s, from before the first fault. All clients together had only 716 answers, and the record was not kept. It held in six runs on one core each, beside up to nine busy loops, with 1,493 to 3,385 answers. So those were less starved, and a hang is not ruled out. | Nothing. |

@@ -50,7 +50,7 @@ records are read again in commits of 512, 16 and 1, which costs nothing until th
 
 ## Measured
 
-`tests/bugs/source_timing.py` had Debezium write 500,000 orders of eight columns to three partitions. Silt's time runs from `CREATE SOURCE` until `following`, and its sums were right each time.
+`tests/bugs/kafka/source_timing.py` had Debezium write 500,000 orders of eight columns to three partitions. Silt's time runs from `CREATE SOURCE` until `following`, and its sums were right each time.
 librdkafka, called from Python, only fetched the records. The two ran in turn, on nine cores, with all data in memory. The write path was optimised, with assertions on.
 **The machine's load average was about 75.**
 

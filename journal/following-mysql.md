@@ -32,7 +32,7 @@ No test promotes a replica.
 
 ## Measured
 
-`tests/bugs/source_timing.py` used MariaDB 10.11 and 5 million orders, under [the same conditions](following-kafka.md#measured) as for Kafka. A backlog's time runs from `RESUME` until its last row is visible.
+`tests/bugs/kafka/source_timing.py` used MariaDB 10.11 and 5 million orders, under [the same conditions](following-kafka.md#measured) as for Kafka. A backlog's time runs from `RESUME` until its last row is visible.
 
 | | MariaDB wrote it in | Silt | query nodes' CPU |
 |---|---|---|---|

@@ -21,6 +21,8 @@ That one change hides it from `*`, `COPY`, whole rows and `NATURAL JOIN`, where 
 
 ## Sequences
 
+[Counters in the catalog](counters.md) have since replaced the design of the next paragraph.
+
 The first design had a counter for each column, with a generation number so that nodes would notice a `setval` or a restart.
 That needed rules for a restart inside a transaction, and for rolling one back to a savepoint. Making the sequence immutable removed all of them. A restart is an
 ordinary `ALTER` that gives the column a new sequence with a new random id, and a range that a node holds for the old id is never asked for again.

@@ -3,7 +3,7 @@
 **The problem.** `calm` was the only run in which rows changed at their real pace. It asked 5 of the 40 tiles, all of them plain counts and sums, and
 compared two halves of one run. So it could pass while most dashboards still scanned a week, and it said nothing of how cost follows size.
 
-**What replaced it.** [`slope`, `model` and `viewers`](../docs/benchmark.md#measuring-rollups). These were the choices in building them.
+**What replaced it.** [`slope`, `model` and `viewers`](../docs/benchmark.md#the-real-size-in-proportion). These were the choices in building them.
 
 - **Both sizes of `slope` cannot have the same stream, the real pace and 17 days of orders,** since any two of those fix the third. The days and the stream were
   kept, so each window covers the same share of the table, and upkeep is the same. Business time therefore runs four times as fast in the smaller one.

@@ -29,7 +29,7 @@ arrived. A producer can still deliver an earlier change later than that. If its 
 
 ## The random test
 
-`tests/bugs/source_debezium_random.py` uses a real Debezium on PostgreSQL. On `1cfe6aed` it fails at its first step, a new partition. With the steps of both its cases, it held for the new seeds 7101 to 7104:
+`tests/bugs/kafka/source_debezium_random.py` uses a real Debezium on PostgreSQL. On `1cfe6aed` it fails at its first step, a new partition. With the steps of both its cases, it held for the new seeds 7101 to 7104:
 54 steps and about seven minutes each, before the fixes of A-600 to A-604. It has too few keys to need a look-up.
 
 It has since got restores, renames, and incremental and blocking snapshots. Those found [Y-67](bugs/y-67-a-change-of-key-before-a-snapshot.md), with both of the seeds 8101 and 8102, and the false alarm of [Y-64](bugs/y-64-a-snapshot-amid-a-transaction.md).

@@ -29,7 +29,7 @@ read as a number. So the type is `BinaryView`, in which an ordinary value of 12 
 
 Making every `NUMERIC` plain would have been simplest, and would have taken money off the scan's integer sums and off the choice of top groups.
 Instead a `Decimal128` is a `NUMERIC` whose scale is known when the query is planned. It is allowed only where PostgreSQL's scale is the same in every
-row and 38 digits are sure to do ([`numbers.rs`](../crates/query/src/planner/numbers.rs)). The two forms then print alike, and the choice affects only speed.
+row and 38 digits are sure to do ([`numbers.rs`](../crates/syntax/src/numbers.rs)). The two forms then print alike, and the choice affects only speed.
 `sum(bigint)` and `extract` are decimals by that rule, so the trace that found which integers were really `NUMERIC`s went too.
 
 The rule makes `CASE WHEN paid THEN amount ELSE 0 END` plain, since PostgreSQL shows that zero as `0`. To keep `0.00` would have been a second value again.

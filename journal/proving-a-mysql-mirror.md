@@ -45,7 +45,7 @@ The locks remain because MariaDB counts a transaction in `gtid_binlog_pos` befor
 
 ## The random test
 
-`tests/bugs/source_mysql_random.py` held for 30 rounds on each of the seeds 11 to 14 with MariaDB 10.11, with 9,134 checked reads, and for 20 rounds of seed 16 with MySQL 9.6, with 3,602.
+`tests/bugs/mysql/source_mysql_random.py` held for 30 rounds on each of the seeds 11 to 14 with MariaDB 10.11, with 9,134 checked reads, and for 20 rounds of seed 16 with MySQL 9.6, with 3,602.
 Its first form told a needless copy by `rows_copied`, and failed once. That column adds a node's report to the catalog's count, so it can count a finished copy twice for a moment,
 which is the likely cause. The test now reads the nodes' logs.
 

@@ -6,7 +6,7 @@ A dashboard rescans rows that it scanned four seconds ago, and parts never chang
 or snapshot. Three quarters of the benchmark's have a filter, most often one that is new. The joined tables change. And
 in the benchmark, 1 to 2% of the week's rows die between one query of a shape and the next.
 
-[The tour](../docs/architecture/reuse.md) says what was built. This page says why, and what it gave: **whole-table tiles
+One summary for each part was built, and [has since been replaced](one-way-to-reuse.md). This page says why it was, and what it gave: **whole-table tiles
 cost less than half, week tiles a little less, and the benchmark as a whole hardly less. `calm` does not pass.**
 
 All figures are from 8-core VMs that also ran the rest of the cluster, with four query nodes, at a quarter of the

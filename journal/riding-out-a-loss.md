@@ -71,36 +71,4 @@ So half of the blocks were in no cache. Queries then fetch a few columns at a ti
 1. Load the second copies under the *next* roster, before it is promoted, while the leavers can still lend them.
 2. While the store throttles, have a query that misses a hot block fetch all of its hot columns.
 
-**Make this run pass before borrowing machines.** `rescale` and `slow-node` have not been run with these changes, so what turns and slower lending each gain is not known.
-
-**The question that only many machines can answer:** do eight nodes keep a p99 under 3 s while they lend gigabytes to fifty, and after one is killed? On one machine a share is tens of megabytes, lending takes no
-link, and joiners take the cores of those that serve. The same run shows whether 200 nodes answer 18 times the dashboards of 8, and whether the calls to the delta still follow the queries.
-
-The machines are [those of the last run](morning-rush.md#the-machines-and-the-load). Start with 58 query nodes, and add the other 142 only once `--fleets 8@…,58@…,8@…` passes. These commands have not been run with this build.
-
-```
-# On every machine, beside the variables of docs/deploy.md:
-export SILT_STORE=s3://silt AWS_ACCESS_KEY_ID=silt AWS_SECRET_ACCESS_KEY=silt AWS_ENDPOINT_URL=http://s$((N % 10 + 1)):9000
-silt emulator --dir /var/lib/silt --listen 0.0.0.0:9000 --machines s1:9000,…,s10:9000 --machine $N
-silt node --role log --set log.budget_bytes=11GB
-silt node --role delta --delta-budget 16GiB --set delta.max_open_indexes=4096
-silt node --role query --cache-size 16GiB --set cache.disk_bytes=12GiB        # room for both copies
-
-RUN="silt bench --size large --orders 1000000000 --seed $SEED --tablets 16 --connect q1:5432,…,q8:5432 --emulator http://s1:9000"
-$RUN --driver $N/4 --load-only --load-connections 4                           # on four machines; it took 14 minutes
-$RUN --skip-load --skip-tables --run capacity --fleets 8,58,200 --warm-up 30 --measure 90 --check-one-in 1000
-$RUN --skip-load --skip-tables --reuse off --at-once 8 --warm-up 180 --measure 40 --check-one-in 1000    # back on eight
-$RUN --skip-load --run elastic --fleets 8@$A,58@$B,200@$C,8@$A --warm-up 10 --measure 720 --check-one-in 500 \
-    --start-at $T --faults 264..299,444..479,624..645 --harmed q20,q21,q22,q100,q101,q102,q103,q104,q105,q7,q8
-```
-
-`B` and `C` are half of what `capacity` finds. Take `A` from the run after it, because the eight slow down as their working set grows. Its warm-up also lets `silt_cache_standby_bytes` reach `silt_cache_share_bytes`.
-
-| seconds after `T` | do |
-|---|---|
-| 190 | Start q9 to q58, with empty disks. |
-| 265 | Destroy q20. Then pause q21 for 8 s, and cut off q22 for 9. |
-| 370 | Start q59 to q201. |
-| 445 | Destroy q100 and q101. Then pause q102 for 8 s, and cut off q103 to q105 for 9. |
-| 550 | Send SIGTERM to all but q1 to q8. |
-| 625 | Kill q8, and start it 3 s later. Then pause q7 for 5 s. |
+[A later page](calls-of-a-large-fleet.md#the-next-run) has the questions and the steps for many machines.

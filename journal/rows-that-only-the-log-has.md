@@ -21,4 +21,11 @@ Only the chosen options were built. The others were thought through.
 
 A job does not record the size at which its files were to end. So the second run ends a file where it has the rows and the length of an original.
 
+**A damaged table.** A departed table was at first given up once its replays had met damage for five seconds. An audit put the object back just after that, and the rows were gone.
+No longer wait is right either, since only an operator knows whether a copy exists. So now only `DROP UNSAVED TABLES` gives it up, and the catalog notes the damage so that `UNDROP` can name the object.
+The cost is that dropping a damaged table stops checkpoints until someone decides. Carrying it, as a live damaged table is carried, would not, but `UNDROP` cannot apply saved steps. That was not built.
+
 **What is left.** Another build, or other memory for jobs, may give other bytes. The log is then kept, and an operator decides.
+
+**The attack on a damaged table.** A model that had not written it dropped a healthy table after a damaged one. That one was saved, and outlasted `DROP UNSAVED TABLES`, but its `UNDROP` waited in silence until then.
+`RESTORE TABLE` over a damaged table stopped no checkpoint.

@@ -36,8 +36,22 @@ Until the original backs up again, such a rehearsal's snapshot is the latest ([H
 
 A copy may have the original's epoch, URL and a higher LSN. So whether a cluster *has* a snapshot is judged by its own log, which names the snapshot's manifest before the backup commits it.
 
-**What is left.** An image of a whole machine, taken since the last backup, is the original in all that Silt can see. The first of the two to back up may drop the snapshots of their common past, and the other is refused.
-And if nobody takes over, an old cluster that returns can add a snapshot, after which its replacement is refused until the flag is given. No snapshot is destroyed in either case.
+**What is left.** If nobody takes over, an old cluster that returns can add a snapshot, after which its replacement is refused until the flag is given. No snapshot is destroyed by that.
+
+## An image
+
+An image of a whole machine, taken since the last backup, had the original's log, store and address, and its `--keep` dropped the original's snapshots ([H-48](bugs/h-48-a-copy-passes-for-a-backups-author.md)).
+
+| option | |
+|---|---|
+| More fingerprints: the folder's time of birth, the machine's id | Built first, and kept, since they also make a restore ask. But `--url` sees neither, and a missing one had to count as a match. |
+| Treat every restart of the whole log as a new cluster | Safe, but each power cut would make a restore ask for `--snapshot`, and stop `--keep` until an operator came. |
+| **Ids that only the log's processes have in memory. A snapshot whose successor shares none is spared for 30 days** | Chosen. A restart of the whole log costs one snapshot for a month. |
+
+The spared snapshot's author may go on from it only if it still has one of those ids. Letting in whoever has the snapshot's history would also let in every stale image, which an older case forbids.
+Once it has returned, the snapshots in between lose their ids, or the two would take turns.
+
+**What is left.** An image of memory. And an original that has restarted too cannot prove anything: it is refused, with its snapshot kept, until an operator gives `--take-over`.
 
 ## Other leads
 
@@ -51,3 +65,6 @@ And if nobody takes over, an old cluster that returns can add a snapshot, after 
 | `BEFORE TRUNCATE` after `ADD COLUMN` advises a clone, which lacks the last rows | Its hint now says so, and says to drop the column. |
 | A backup trusts an object of the right size | True, by reading. Only `silt check` reads a backup again. |
 | A killed backup leaves empty drafts in a folder | Not tried. By reading, they are removed once they are an hour old. |
+
+**The attack on run ids.** A model that had not written them restored a spared snapshot whole, after two later runs of `--keep 1` whose snapshots lacked its files.
+It also found that the cases of an upgraded original and of a fresh copy had come to assert the same. They now tell a snapshot that is spared for 30 days from one that is another's.

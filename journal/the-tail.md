@@ -61,7 +61,7 @@ These landed among other changes, and were not timed one by one.
 | with the above and [sums on codes](sums-on-codes.md), reuse off | 93 / 336 | 32 |
 | later, with the defaults | 79 / 262, and 89 / 262 | 30 |
 
-[Performance](../docs/performance.md) has the alternating runs, which are the ones to quote.
+[Another page](earlier-benchmarks.md) has the alternating runs, which are the ones to quote.
 
 Two tiles now set the tail. `top_players` over a day is a long serial chain: one partition on each node, and then one merger.
 `one_order` takes about 110 ms even at rest, because it reads whole blocks of cold columns from the store. Smaller pieces would mean

@@ -122,7 +122,7 @@ Not tried: a separate disk for the log, and the idle class of I/O for the thread
 
 ## A slow spell that is not explained
 
-`40dc6823` adds a shorter commit, pacing by the delta's backlog, following of busy chunks and the history of queries. In [both of its default runs](../docs/performance.md#dashboards-under-the-stream), most periods of 5 s had
+`40dc6823` adds a shorter commit, pacing by the delta's backlog, following of busy chunks and the history of queries. In [both of its default runs](earlier-benchmarks.md#two-default-runs-of-40dc6823), most periods of 5 s had
 an acknowledgment p99 of 24 to 45 ms. But each had one spell of about 15 s, between the stream's 70th and 95th seconds, in which that rose to 412 and 750, and the worst dashboard from about 150 to 375. Those spells set both p99s.
 `654ff163` had no such spell in its two undisturbed runs, on another machine. Pacing held back 592 writes in the second run and none in the first, so it is not the whole cause. Other tenants took 53 and 91 core-seconds, at times
 that were not recorded, and nor was the disk watched.

@@ -59,7 +59,7 @@ groups:
         annotations:
           summary: A source has stopped, and its tables are getting stale.
           action: >-
-            Do what its error in silt.sources says, and then run ALTER SOURCE name RESUME.
+            Do what its error in silt.sources says. Unless that names another statement, then run ALTER SOURCE name RESUME.
 
       - alert: SiltBackupOld
         expr: time() - max by (job) (silt_cluster_backup_timestamp_seconds) > 93600

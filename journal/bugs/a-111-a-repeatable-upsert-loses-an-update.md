@@ -8,7 +8,7 @@ connections. Of 200 acknowledged additions, 58 were left. PostgreSQL gives the l
 **Fix.** At that level `ON CONFLICT DO UPDATE` has a read set from the transaction's snapshot, and so has a plain `INSERT` once the transaction has read a table.
 A lone statement starts over instead of failing, and one that has read nothing stays blind.
 
-**Test.** Five cases in `tests/bugs/repeatable.py`.
+**Test.** Five cases in `tests/bugs/writes/repeatable.py`.
 
 **Cost.** Such transactions can get `40001`, and such an upsert looks its keys up. `READ COMMITTED` is as it was.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Its queries read the snapshot that its writes have read.
 
-**Test.** Two cases in `tests/bugs/repeatable.py`.
+**Test.** Two cases in `tests/bugs/writes/repeatable.py`.
 
 **Cost.** That snapshot is pinned as a writer's is, and not durably. A `READ ONLY` transaction never has one.
 

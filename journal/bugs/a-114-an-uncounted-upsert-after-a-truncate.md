@@ -12,6 +12,6 @@ The rows are those of the order in which the two committed, so nothing is lost. 
 
 A fix needs a new premise for the log, that a table has not been emptied since an LSN.
 
-**Test.** Two cases in `tests/bugs/blind_writes.py`.
+**Test.** Two cases in `tests/bugs/writes/blind_writes.py`.
 
 **Closed.** The count is now that of the changes sent, so it relies on no stored version, and either order of the two transactions gives it. See [what a blind write may promise](../what-blind-writes-promise.md).

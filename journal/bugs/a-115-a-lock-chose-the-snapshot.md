@@ -6,7 +6,7 @@
 
 **Fix.** A `LOCK` that comes before any write forgets it again. Its read set still begins at the `LOCK`.
 
-**Test.** Two cases in `tests/bugs/repeatable.py`.
+**Test.** Two cases in `tests/bugs/writes/repeatable.py`.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ PostgreSQL makes the `ALTER` wait.
 Refusing every write across `SET DEFAULT` breaks the promise that `ALTER` is online. Refusing only those whose keys were written since needs the LSN of the `ALTER`, which the schema does not keep.
 By reading, an `ALTER` that changes how a column rounds allows the same.
 
-**Test.** Three cases in `tests/bugs/blind_writes.py`.
+**Test.** Three cases in `tests/bugs/writes/blind_writes.py`.
 
 **Cost.** That `40001` comes whatever the keys, also for a `REPEATABLE READ` transaction that writes the table from an earlier snapshot.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It does, from the client and from a bucket.
 
-**Test.** A case in `tests/bugs/repeatable.py`, for the former.
+**Test.** A case in `tests/bugs/writes/repeatable.py`, for the former.
 
 **Cost.** That of A-112.
 

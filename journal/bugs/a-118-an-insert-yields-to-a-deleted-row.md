@@ -7,7 +7,7 @@ and the table had no such row. PostgreSQL inserts it. Its fixer found the same f
 
 **Fix.** The keys that have rows are looked up in the statement's own snapshot too, if that is newer. If a row has gone, the statement fails with `40001`.
 
-**Test.** Two cases in `tests/bugs/repeatable.py`.
+**Test.** Two cases in `tests/bugs/writes/repeatable.py`.
 
 **Cost.** That `40001`, where PostgreSQL inserts, and a second lookup. `READ COMMITTED` and lone statements pay neither.
 

@@ -10,7 +10,7 @@ So it does after `DROP SCHEMA IF EXISTS`, a `COMMENT` that is rolled back, and `
 **What the first fix left.** `ANALYZE` does nothing in Silt, and no fix was built for it. A block takes its snapshot as a reader or as a writer, and `ANALYZE` may be followed by either.
 As a reader's, it would have later writes refused. As a writer's, it would be refused in a `READ ONLY` block.
 
-**Test.** Two cases in `tests/bugs/repeatable.py`.
+**Test.** Two cases in `tests/bugs/writes/repeatable.py`.
 
 **Cost.** That of [A-112](a-112-a-second-snapshot-after-an-empty-write.md): the snapshot is pinned as a writer's is, and not durably.
 

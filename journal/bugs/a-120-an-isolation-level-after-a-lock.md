@@ -6,7 +6,7 @@
 
 **Fix.** A block that has only locked, and has no query or savepoint, may change its level, and its writes are told the new one. `SERIALIZABLE` still gets `25001`, since such a block cannot take these locks.
 
-**Test.** Two cases in `tests/bugs/repeatable.py`.
+**Test.** Two cases in `tests/bugs/writes/repeatable.py`.
 
 **Cost.** None.
 

@@ -7,6 +7,6 @@ one transaction set a default and inserted another key. The `COPY` got `40001` a
 
 **What was tried.** Nothing. A write would have to record which defaults it took. The fix stays, because what it fixed was a wrong row, and a migration already fails such a `COPY`.
 
-**Test.** A case in `tests/bugs/blind_writes.py`.
+**Test.** A case in `tests/bugs/writes/blind_writes.py`.
 
 **Closed.** The mark that caused it is gone: only a write whose own keys were written meanwhile is refused. See [what a blind write may promise](../what-blind-writes-promise.md).

@@ -9,6 +9,6 @@ The column was null, and both serial orders give the default. The same happens i
 the two above, a renamed column and a dropped one. The change was taken out, because it fails writers that did no harm, and widens [A-121](a-121-a-copy-fails-across-a-new-default.md). Marking only for the two above would still fail them there.
 A sound fix must refuse only a write whose own keys were written after the `ALTER`. As for A-116, that needs the LSN of the `ALTER`, which the schema does not keep.
 
-**Test.** Two cases in `tests/bugs/blind_writes.py`.
+**Test.** Two cases in `tests/bugs/writes/blind_writes.py`.
 
 **Closed.** As for [A-116](a-116-an-old-default-replaces-a-newer-row.md), the write's own snapshot serves for that LSN. See [what a blind write may promise](../what-blind-writes-promise.md).

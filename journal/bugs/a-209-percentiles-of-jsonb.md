@@ -6,6 +6,6 @@
 
 **Fix.** It has rules for both. `mode` compares the values by their keys, so `1` and `1.0` are one.
 
-**Test.** Its case, in `tests/bugs/analytics.py`.
+**Test.** Its case, in `tests/bugs/sql/analytics.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** `first_value` is accepted only of a value whose key is among the groups' own.
 
-**Test.** Its cases in `tests/bugs/rollup_forms.py`.
+**Test.** Its cases in `tests/bugs/rollups/rollup_forms.py`.
 
 **Cost.** `DISTINCT ON` scans.

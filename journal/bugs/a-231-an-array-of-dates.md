@@ -6,6 +6,6 @@
 
 **Fix.** So is any nested value.
 
-**Test.** Its cases in `tests/bugs/rollup_forms.py`.
+**Test.** Its cases in `tests/bugs/rollups/rollup_forms.py`.
 
 **Cost.** Under another order of dates, a function of an array is not answered from a rollup's key.

@@ -6,6 +6,6 @@
 
 **Fix.** The subtotals of a decimal of over 26 digits are added up as plain `NUMERIC`s.
 
-**Test.** Its case, in `tests/bugs/rollup_forms.py`.
+**Test.** Its case, in `tests/bugs/rollups/rollup_forms.py`.
 
 **Cost.** Such an average converts each subtotal. That was not timed.

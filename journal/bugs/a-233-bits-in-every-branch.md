@@ -6,6 +6,6 @@
 
 **Fix.** The word may be null only if the bits are a subtotal of their own branch.
 
-**Test.** Its cases in `tests/bugs/rollup_forms.py`.
+**Test.** Its cases in `tests/bugs/rollups/rollup_forms.py`.
 
 **Cost.** Such a query needs a rollup with the counted column in every branch.

@@ -6,6 +6,6 @@
 
 **Fix.** That of M-3.
 
-**Test.** Its case in `tests/bugs/rollup_forms.py`.
+**Test.** Its case in `tests/bugs/rollups/rollup_forms.py`.
 
 **Cost.** None beyond that of M-3.

@@ -6,6 +6,6 @@
 
 **Fix.** The reader bounds all its tries together, at those ten seconds and two more for the reply.
 
-**Test.** Its case in `tests/bugs/rollup_forms.py`.
+**Test.** Its case in `tests/bugs/rollups/rollup_forms.py`.
 
 **Cost.** A reader whose holders are all silent scans after twelve seconds.

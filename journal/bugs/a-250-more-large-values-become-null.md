@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. Debezium has no sta
 
 **Fix.** A null is doubted for strings of bits, plain `NUMERIC`s, and any array of over 1 kB, and stops the source.
 
-**Test.** The cases of A-250 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-250 in `tests/bugs`.
 
 **Cost.** So does a true null in place of such a value, without `REPLICA IDENTITY FULL`. Updates with such nulls read the stored row.

@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. The row had one upd
 
 **Fix.** After a hole, an update that lacks a large value stops the source, up to where the partition then ended.
 
-**Test.** The cases of A-251 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-251 in `tests/bugs`.
 
 **Cost.** It may stop though the value had not changed.

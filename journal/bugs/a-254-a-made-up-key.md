@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. Row 0 went in place
 
 **Fix.** A delete with such a key stops the source, unless the stored row has its other values.
 
-**Test.** The cases of A-254 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-254 in `tests/bugs`.
 
 **Cost.** None.

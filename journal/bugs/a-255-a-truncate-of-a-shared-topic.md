@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. The other partition
 
 **Fix.** The mirror is emptied only once every table with rows has been truncated. Until then `error` says that truncated rows remain.
 
-**Test.** The cases of A-255 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-255 in `tests/bugs`.
 
 **Cost.** They do remain, since no record tells whose a stored row is.

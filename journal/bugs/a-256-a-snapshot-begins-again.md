@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. Connect crashed in 
 
 **Fix.** A first snapshot at a later position empties the table, if that has had nothing but an unfinished try.
 
-**Test.** The cases of A-256 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-256 in `tests/bugs`.
 
 **Cost.** The table is partial again until the snapshot ends. A table whose first try had ended is not emptied, since the second might be a filtered one. A first version told those apart by the null in `sequence`, and lost rows: a blocking snapshot can have that too.

@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. `09:30` became `00:
 
 **Fix.** A value that could be either stops the source. A key with no schema is read as its value is.
 
-**Test.** The cases of A-257 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-257 in `tests/bugs`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. A record of 15 s be
 
 **Fix.** The lag goes by the high watermark.
 
-**Test.** The cases of A-259 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-259 in `tests/bugs`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. They arrived as -1 
 
 **Fix.** It has them. The changed values are valid ones, so Silt cannot tell.
 
-**Test.** The cases of A-260 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-260 in `tests/bugs`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found by an independent test of a real Debezium, by a model. The table lacked tw
 
 **Fix.** Most `TRUNCATE`s need no copy now. One that does keeps its mirror's offsets until it is in, and stops at a gap after them.
 
-**Test.** The cases of A-262 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-262 in `tests/bugs`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** After a move it covers every kept checkpoint and departed table.
 
-**Test.** Its cases in `tests/bugs/moved_stores.py`.
+**Test.** Its cases in `tests/bugs/store/moved_stores.py`.
 
 **Cost.** The first start after a move reads each kept manifest.

@@ -6,6 +6,6 @@
 
 **Fix.** A subject that is a literal or such a parameter is not copied.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** Its two ends shared one type, until the fix of [A-434](a-434-a-literal-before-between.md).

@@ -6,6 +6,6 @@
 
 **Fix.** Each table that DDL changes is checked, and the names have an undo log.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** None that is known.

@@ -6,6 +6,6 @@
 
 **Fix.** The files of unsaved tables are looked for too.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** None that is known.

@@ -6,6 +6,6 @@
 
 **Fix.** A reading with stray quotes yields to one without. A header chooses only if it names columns.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** None that is known.

@@ -6,6 +6,6 @@
 
 **Fix.** The subject and the arms are compared as texts.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** A cast for each row.

@@ -6,6 +6,6 @@
 
 **Fix.** All paths must have the same set of dropped partitions.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** None that is known.

@@ -6,6 +6,6 @@
 
 **Fix.** The parser reports it.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** None that is known.

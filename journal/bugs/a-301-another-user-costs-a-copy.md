@@ -8,6 +8,6 @@
 
 **Fix.** That takes two writes. So the source [counts the row's old versions](../proving-a-mirror.md#counting-the-catalogs-updates), and goes on if there is one and the publication sends everything. The error names a `GRANT`, which never needs a copy.
 
-**Test.** The cases of A-301 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-301 in `tests/bugs`.
 
 **Cost.** One more look before each release of the slot. A second `OWNER TO` still costs a copy, unless the first one's old row has been vacuumed, since nothing tells the age of an old version.

@@ -8,6 +8,6 @@
 
 **Fix.** The source reads on without writing, until the stream has told what became of the row, and then starts again from its position. Committing in doubt was rejected, since it could show truncated rows.
 
-**Test.** The cases of A-302 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-302 in `tests/bugs`.
 
 **Cost.** Such a backlog is read twice. While another table of the source is being copied, it still costs a copy.

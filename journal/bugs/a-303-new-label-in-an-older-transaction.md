@@ -8,6 +8,6 @@
 
 **Fix.** That of [A-304](a-304-label-takes-anothers-name.md).
 
-**Test.** The cases of A-303 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-303 in `tests/bugs`.
 
 **Cost.** None of its own.

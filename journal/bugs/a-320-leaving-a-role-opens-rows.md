@@ -8,6 +8,6 @@
 
 **Fix.** In a view, an answer that differs between the two times is refused. The catalog of the past keeps its roles as they were, so that the difference can be seen.
 
-**Tests.** The cases of A-320 in `tests/bugs/past_and_backups.py`.
+**Tests.** The cases of A-320 in `tests/bugs/history/past_and_backups.py`.
 
 **Cost.** A former member gets `42501` from a view that would only have masked a column, under `REPEATABLE READ` too.

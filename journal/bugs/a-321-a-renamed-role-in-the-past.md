@@ -8,6 +8,6 @@
 
 **Fix.** A name that only one time knows is followed by its id to the other. A view is refused a name that has passed between roles.
 
-**Tests.** The cases of A-321 in `tests/bugs/past_and_backups.py`.
+**Tests.** The cases of A-321 in `tests/bugs/history/past_and_backups.py`.
 
 **Cost.** That refusal, which is `42501`.

@@ -8,6 +8,6 @@
 
 **Fix.** One that takes nothing counts only with `ON ALL TABLES`, which may be meant for a dropped table.
 
-**Tests.** The cases of A-322 in `tests/bugs/past_and_backups.py`.
+**Tests.** The cases of A-322 in `tests/bugs/history/past_and_backups.py`.
 
 **Cost.** None known.

@@ -8,6 +8,6 @@
 
 **Fix.** In the past, such a view is refused if the table had other columns. Counting the row as a use of every column was tried first, and failed: the planner makes the row from the table under the rewrite.
 
-**Tests.** The cases of A-324 in `tests/bugs/past_and_backups.py`.
+**Tests.** The cases of A-324 in `tests/bugs/history/past_and_backups.py`.
 
 **Cost.** That refusal, which is `55000`.

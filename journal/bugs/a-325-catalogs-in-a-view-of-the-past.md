@@ -8,6 +8,6 @@
 
 **Fix.** A view is refused the system tables that show rights if the reader's roles have changed since the snapshot. Other roles' memberships are read as they were, like any rows.
 
-**Tests.** The cases of A-325 in `tests/bugs/past_and_backups.py`.
+**Tests.** The cases of A-325 in `tests/bugs/history/past_and_backups.py`.
 
 **Cost.** The refusal does not ask whether the view uses what has changed.

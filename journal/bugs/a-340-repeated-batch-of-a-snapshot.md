@@ -8,6 +8,6 @@
 
 **Fix.** A snapshot's row is dropped if it was sent before its key's last change.
 
-**Test.** The cases of A-340 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-340 in `tests/bugs`.
 
 **Cost.** It trusts Connect's clock, and reaches only the recent keys. A row and a change with equal times are not told apart.

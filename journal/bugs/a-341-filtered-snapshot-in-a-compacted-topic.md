@@ -9,6 +9,6 @@
 **Fix.** That conclusion is drawn only if no record has been missed: the offsets have had no hole, and nothing is skipped. A first version went by the topic's
 `cleanup.policy`, and so kept the rows that were deleted between two tries even when the source had read everything.
 
-**Test.** The cases of A-341 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-341 in `tests/bugs`.
 
 **Cost.** After a real hole those rows stay, and `error` says so. That is [Y-53](y-53-what-a-topic-cannot-show.md).

@@ -8,6 +8,6 @@
 
 **Fix.** One GTID in two files shows another server. If the files have one number, nothing does. So a change is dropped only if its GTID, too, is earlier than that of its key's last change.
 
-**Test.** The cases of A-342 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-342 in `tests/bugs`.
 
 **Cost.** When Connect repeats a transaction that changed a key twice, and was the last to change it, the first of those values is shown again until the second arrives.

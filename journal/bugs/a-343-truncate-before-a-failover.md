@@ -8,6 +8,6 @@
 
 **Fix.** It is looked for against the marks of `TRUNCATE`s too.
 
-**Test.** The cases of A-343 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-343 in `tests/bugs`.
 
 **Cost.** One more comparison for each record of a topic that has had a `TRUNCATE`.

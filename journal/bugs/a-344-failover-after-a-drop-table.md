@@ -8,6 +8,6 @@
 
 **Fix.** The digest leaves those words out, in the lower case in which it has the text. An earlier try at that had failed, for a reason that was not recorded.
 
-**Test.** The cases of A-344 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-344 in `tests/bugs`.
 
 **Cost.** None.

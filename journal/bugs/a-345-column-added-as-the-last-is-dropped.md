@@ -11,4 +11,4 @@
 **Cost.** A rename and a `SET DEFAULT` with no record between them give the same records, and then the default is wrong. So `error` still asks for a snapshot.
 If both columns have the same default, older rows get nulls, as for a rename.
 
-**Test.** The cases of A-345 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-345 in `tests/bugs`.

@@ -14,4 +14,4 @@ Never copying would be simpler, but then an update after the rename of any colum
 **Cost.** That does happen if Connect restarts between the two records, if Kafka has removed the first, or if Debezium sends no such header. Since [A-425](a-420-gaps-in-kafka-warnings.md), the source goes on with its warning.
 A publication's own list of columns can change with no restart, which is [Y-56](y-53-what-a-topic-cannot-show.md).
 
-**Test.** The cases of A-346 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-346 in `tests/bugs`.

@@ -8,6 +8,6 @@
 
 **Fix.** A probe takes the place of the idle connection. A refused login is tried again for two seconds, and a copy makes do with the readers that it gets.
 
-**Test.** The cases of A-348 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-348 in `tests/bugs`.
 
 **Cost.** One more login for a copy of a busy server.

@@ -8,6 +8,6 @@
 
 **Fix.** The source [compares its rows](../comparing-a-mirror.md) with those of a server that has restarted or been replaced.
 
-**Test.** The cases of A-371 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-371 in `tests/bugs`.
 
 **Cost.** That of the comparison.

@@ -8,6 +8,6 @@
 
 **Fix.** Equal numbers count only if they have one writer. A doubt of the same server's history always leads to a copy.
 
-**Test.** The cases of A-374 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-374 in `tests/bugs`.
 
 **Cost.** Such a statement still has every table copied.

@@ -8,6 +8,6 @@
 
 **Fix.** Any alteration of a mirror rewrites the views that count its columns.
 
-**Test.** The cases of A-375 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-375 in `tests/bugs`.
 
 **Cost.** None.

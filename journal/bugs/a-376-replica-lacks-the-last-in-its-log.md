@@ -8,6 +8,6 @@
 
 **Fix.** MySQL's GTIDs show it. A MariaDB must have replicated, and have a log that begins at the source's position, or has its last GTID at the same second. The [comparison](../comparing-a-mirror.md) then proves the rows.
 
-**Test.** The cases of A-376 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-376 in `tests/bugs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A partition needs only `SELECT`, and only for a copy.
 
-**Test.** The cases of A-377 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-377 in `tests/bugs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A moved column is kept, and a mirror's views take a wider `NUMERIC`.
 
-**Test.** The cases of A-378 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-378 in `tests/bugs`.
 
 **Cost.** Those views then compute with the new scale. A narrower type under a view still stops the source.

@@ -8,6 +8,6 @@
 
 **Fix.** That of [A-304](a-304-label-takes-anothers-name.md).
 
-**Test.** The cases of A-379 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-379 in `tests/bugs`.
 
 **Cost.** None.

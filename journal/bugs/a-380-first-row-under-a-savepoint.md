@@ -8,6 +8,6 @@
 
 **Fix.** Any row with that key will do, once the stream has shown that nothing else wrote it. A first change that is no insert needs no proof.
 
-**Test.** The cases of A-380 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-380 in `tests/bugs`.
 
 **Cost.** That commit waits for the stream.

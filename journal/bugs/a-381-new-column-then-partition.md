@@ -8,6 +8,6 @@
 
 **Fix.** A partition that was made with the column does not count.
 
-**Test.** The cases of A-381 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-381 in `tests/bugs`.
 
 **Cost.** None.

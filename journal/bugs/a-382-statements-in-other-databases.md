@@ -8,6 +8,6 @@
 
 **Fix.** A rollback concerns only its transaction's tables. `SET STATEMENT` is judged by what follows `FOR`. Such a name is searched for. `CREATE UNIQUE INDEX` is passed over too.
 
-**Test.** The cases of A-382 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-382 in `tests/bugs`.
 
 **Cost.** None.

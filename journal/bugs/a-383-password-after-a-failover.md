@@ -8,6 +8,6 @@
 
 **Fix.** `CONNECTION` leaves it to the source's witness to judge the server.
 
-**Test.** The cases of A-383 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-383 in `tests/bugs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** All three are spelled as a query shows them.
 
-**Test.** The cases of A-384 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-384 in `tests/bugs`.
 
 **Cost.** A table with a `YEAR(2)` is copied at its first comparison.

@@ -8,6 +8,6 @@
 
 **Fix.** The comparison does too.
 
-**Test.** The cases of A-410 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-410 in `tests/bugs`.
 
 **Cost.** A table that was dropped in the backlog stops the source before that backlog is followed.

@@ -8,6 +8,6 @@
 
 **Fix.** It begins after that.
 
-**Test.** The cases of A-411 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-411 in `tests/bugs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a row is sought through the partitioned table.
 
-**Test.** The cases of A-412 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-412 in `tests/bugs`.
 
 **Cost.** None.

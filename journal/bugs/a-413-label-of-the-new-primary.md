@@ -8,6 +8,6 @@
 
 **Fix.** It checks the definition first, and has only that table copied.
 
-**Test.** The cases of A-413 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-413 in `tests/bugs`.
 
 **Cost.** None.

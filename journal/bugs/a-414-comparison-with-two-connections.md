@@ -8,6 +8,6 @@
 
 **Fix.** The follower makes way, and the comparison goes on from that table.
 
-**Test.** The cases of A-414 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-414 in `tests/bugs`.
 
 **Cost.** New changes then wait for up to 20 seconds again.

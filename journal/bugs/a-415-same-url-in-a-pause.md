@@ -8,6 +8,6 @@
 
 **Fix.** Such a URL takes the new server's identity, as it did before.
 
-**Test.** The cases of A-415 in `tests/bugs/cases.txt`.
+**Test.** The cases of A-415 in `tests/bugs`.
 
 **Cost.** Giving it again after a failover costs a copy.

@@ -1,6 +1,6 @@
 # A-420 to A-429: gaps and false alarms in a Kafka source's warnings
 
-Found by an independent test of the fixes of A-345, A-346, I-1, Y-52 and Y-53, by a model. The cases are in `tests/bugs/topic_alarms.py`, except that of A-428, which starts `1cfe6aed`.
+Found by an independent test of the fixes of A-345, A-346, I-1, Y-52 and Y-53, by a model. The cases are in `tests/bugs/kafka/topic_alarms.py`, except that of A-428, which starts `1cfe6aed`.
 
 | id | how it showed | cause | fix |
 |---|---|---|---|

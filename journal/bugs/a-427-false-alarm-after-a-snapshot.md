@@ -16,4 +16,4 @@
 
 **Cost.** The warning comes five seconds later. A count reads the snapshot back, twice if it has over 100,000 rows, and the source waits. Counts are spaced to take a twentieth of its time. After 100,000 changes, the last one stands.
 
-**Tests.** The cases of A-427 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-427 in `tests/bugs`.

@@ -11,4 +11,4 @@
 **Cost.** Shards in one such schema look like partitions. If they drop their last column one by one, `error` is set until those that were written meanwhile have dropped it too.
 The log keeps five numbers for each table, and one for every three of its columns.
 
-**Tests.** The cases of A-429 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-429 in `tests/bugs`.

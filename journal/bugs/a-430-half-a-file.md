@@ -6,6 +6,6 @@
 
 **Fix.** It reads the last byte that the log refers to in each.
 
-**Test.** Its cases in `tests/bugs/incomplete_copies.py`.
+**Test.** Its cases in `tests/bugs/store/incomplete_copies.py`.
 
 **Cost.** None: it is still one request for each object. Other damage takes `silt check` to find.

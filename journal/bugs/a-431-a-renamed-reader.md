@@ -6,6 +6,6 @@
 
 **Fix.** Within a view of an older snapshot, `current_user` and `session_user` are the reader's name of that time. A newer role whose name was then another's gets `42501`.
 
-**Test.** Its cases in `tests/bugs/past_readers.py`.
+**Test.** Its cases in `tests/bugs/security/past_readers.py`.
 
 **Cost.** Such a view shows the old name until the transaction ends.

@@ -6,6 +6,6 @@
 
 **Fix.** Every catalog that shows relations or schemas is refused to a view if the reader's rights to those have changed since the snapshot.
 
-**Test.** Its cases in `tests/bugs/past_readers.py`.
+**Test.** Its cases in `tests/bugs/security/past_readers.py`.
 
 **Cost.** Such a view gets `42501` in an older snapshot, even if it asks about another table.

@@ -7,6 +7,6 @@
 **Fix.** It asks for those of the last restore, which a copy in order of name comes to last. Nothing lists what `revoked/` should have, so that is not checked.
 By reading, a move needs none of it. A revocation matters only while a running process keeps its pledge in memory, and a cluster is stopped to be copied.
 
-**Test.** Its cases in `tests/bugs/incomplete_copies.py`.
+**Test.** Its cases in `tests/bugs/store/incomplete_copies.py`.
 
 **Cost.** Two requests at a move.

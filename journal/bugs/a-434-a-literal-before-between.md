@@ -6,6 +6,6 @@
 
 **Fix.** A literal is copied for each end. It is told from a parameter's value by its place in the query's text. A parameter with a time of day takes the type that the query is described with.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** A query with such a parameter is described before it is planned.

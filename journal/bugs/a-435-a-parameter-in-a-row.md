@@ -6,6 +6,6 @@
 
 **Fix.** Such a parameter takes the type that the query is described with, if that is a number or a time.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** The query is described before it is planned.

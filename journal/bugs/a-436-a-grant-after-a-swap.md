@@ -6,6 +6,6 @@
 
 **Fix.** Those are compared too, so it gets `40001`.
 
-**Test.** Its cases in `tests/bugs/swaps_and_quotes.py`.
+**Test.** Its cases in `tests/bugs/files/swaps_and_quotes.py`.
 
 **Cost.** None.

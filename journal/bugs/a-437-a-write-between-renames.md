@@ -6,6 +6,6 @@
 
 **Fix.** The transaction remembers what each name has meant at any of its writes.
 
-**Test.** Its cases in `tests/bugs/swaps_and_quotes.py`.
+**Test.** Its cases in `tests/bugs/files/swaps_and_quotes.py`.
 
 **Cost.** It copies the names of the columns once for each table that it writes. That was not timed.

@@ -6,6 +6,6 @@
 
 **Fix.** Any put sweeps, at most every five seconds, and the log's leader always puts.
 
-**Test.** Its cases in `tests/bugs/incomplete_copies.py`.
+**Test.** Its cases in `tests/bugs/store/incomplete_copies.py`.
 
 **Cost.** One listing of the folder's top level that often.

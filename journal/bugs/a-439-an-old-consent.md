@@ -6,6 +6,6 @@
 
 **Fix.** The leader that begins the line again deletes it.
 
-**Test.** Its cases in `tests/bugs/incomplete_copies.py`.
+**Test.** Its cases in `tests/bugs/store/incomplete_copies.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A load that cannot read its own objects back gets `40001`, since another try makes them again.
 
-**Test.** Its cases in `tests/bugs/incomplete_copies.py`.
+**Test.** Its cases in `tests/bugs/store/incomplete_copies.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The file's usual delimiter is ruled out only if it parts a pair of quotes. Otherwise the load asks.
 
-**Test.** Its cases in `tests/bugs/swaps_and_quotes.py`.
+**Test.** Its cases in `tests/bugs/files/swaps_and_quotes.py`.
 
 **Cost.** None that is known.

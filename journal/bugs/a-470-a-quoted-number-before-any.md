@@ -6,6 +6,6 @@
 
 **Fix.** A quoted subject beside decimals is a plain `NUMERIC`.
 
-**Test.** Its cases in `tests/bugs/lists_and_dumps.py`.
+**Test.** Its cases in `tests/bugs/dumps/lists_and_dumps.py`.
 
 **Cost.** Such a comparison is as slow as any of plain `NUMERIC`s.

@@ -6,6 +6,6 @@
 
 **Fix.** Beside an integer, the constants are given their common type before the list is taken apart.
 
-**Test.** Its case in `tests/bugs/lists_and_dumps.py`.
+**Test.** Its case in `tests/bugs/dumps/lists_and_dumps.py`.
 
 **Cost.** None is known.

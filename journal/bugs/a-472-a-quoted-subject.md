@@ -7,6 +7,6 @@
 **Fix.** As in PostgreSQL, a quoted subject is copied for each item that reads a column, and once for all the others. That is done in the syntax tree, before anything has a type. The quoted subject of a `CASE` is a text beside a `CHAR`.
 A string in `E'…'` or dollar quotes now keeps its place in the text, which closes what [A-434](a-434-a-literal-before-between.md) left.
 
-**Test.** Its case in `tests/bugs/lists_and_dumps.py`.
+**Test.** Its case in `tests/bugs/dumps/lists_and_dumps.py`.
 
 **Cost.** Copies of over 64 MiB in all are refused.

@@ -6,6 +6,6 @@
 
 **Fix.** A placeholder cannot be told from any other view of nulls, and a dump makes views above it before it replaces it. So each view above one that could be planned must still be after the replacement, or that gets `42P16`.
 
-**Test.** Its case in `tests/bugs/lists_and_dumps.py`.
+**Test.** Its case in `tests/bugs/dumps/lists_and_dumps.py`.
 
 **Cost.** Those views are planned twice.

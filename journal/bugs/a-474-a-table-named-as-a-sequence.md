@@ -6,6 +6,6 @@
 
 **Fix.** Creating or renaming a table or a view to that name gets `42P07`, as in PostgreSQL. `UNDROP` is never refused for it.
 
-**Test.** Its case in `tests/bugs/lists_and_dumps.py`.
+**Test.** Its case in `tests/bugs/dumps/lists_and_dumps.py`.
 
 **Cost.** Such DDL looks through the columns of its schema.

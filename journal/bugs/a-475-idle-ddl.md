@@ -6,6 +6,6 @@
 
 **Fix.** DDL counts as uncommitted for as long as its session has a transaction.
 
-**Test.** Its case in `tests/bugs/lists_and_dumps.py`.
+**Test.** Its case in `tests/bugs/dumps/lists_and_dumps.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Names of sequences are told apart by their first 63 bytes, unless the table's own is longer. The key of a table with just 63 bytes has the name that PostgreSQL gives it.
 
-**Test.** Its case in `tests/bugs/lists_and_dumps.py`.
+**Test.** Its case in `tests/bugs/dumps/lists_and_dumps.py`.
 
 **Cost.** Those names change, which the changelog says. Two such tables whose first 58 bytes are alike need names for their keys.

@@ -6,6 +6,6 @@
 
 **Fix.** `LOCK` counts as a read. The fix of [A-501](a-501-a-write-across-a-rename.md) covers the swap too, but not a column that is dropped.
 
-**Test.** Its cases in `tests/bugs/late_writers.py`.
+**Test.** Its cases in `tests/bugs/writes/late_writers.py`.
 
 **Cost.** An open write gets `40001` when a transaction that has locked its table reshapes it.

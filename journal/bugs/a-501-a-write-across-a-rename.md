@@ -9,6 +9,6 @@ Marking the schema at each rename was rejected, since renaming a schema would ne
 
 The test also added a column and filled it while an insert was open, whose row then had no value in it. That is unchanged: the row is just what the same insert gives a moment later.
 
-**Test.** Its cases in `tests/bugs/late_writers.py`. A case of U-1 required such a write to commit across a swap. It now requires `40001` and no row, and a commit across harmless DDL.
+**Test.** Its cases in `tests/bugs/writes/late_writers.py`. A case of U-1 required such a write to commit across a swap. It now requires `40001` and no row, and a commit across harmless DDL.
 
 **Cost.** Each commit has one premise for each table, unless it assumes the whole catalog. A write that is open across a rename gets `40001`, where it used to commit.

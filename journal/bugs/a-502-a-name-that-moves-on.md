@@ -6,6 +6,6 @@
 
 **Fix.** They are compared whenever the catalog has changed, by the fix of [A-501](a-501-a-write-across-a-rename.md).
 
-**Test.** Its cases in `tests/bugs/late_writers.py`.
+**Test.** Its cases in `tests/bugs/writes/late_writers.py`.
 
 **Cost.** That of A-501.

@@ -6,6 +6,6 @@
 
 **Fix.** A transaction that reads and upserts one table relies on a new premise, that the table has not been emptied.
 
-**Test.** Its cases in `tests/bugs/late_writers.py`.
+**Test.** Its cases in `tests/bugs/writes/late_writers.py`.
 
 **Cost.** A lone statement starts again.

@@ -6,6 +6,6 @@
 
 **Fix.** A restore that renumbers has its table in its read set. A `nextval` that writes no row meanwhile is still not noticed, as beside `setval`.
 
-**Test.** Its cases in `tests/bugs/late_writers.py`.
+**Test.** Its cases in `tests/bugs/writes/late_writers.py`.
 
 **Cost.** Such a restore starts again, or gets `40001`, if the table is written meanwhile.

@@ -6,6 +6,6 @@
 
 **Fix.** A statement is lone only if those before it have read no table either.
 
-**Test.** Its cases in `tests/bugs/drained_tables.py`.
+**Test.** Its cases in `tests/bugs/writes/drained_tables.py`.
 
 **Cost.** The last statement of such a string can get `40001`, as it always could after one that wrote.

@@ -6,6 +6,6 @@
 
 **Fix.** They do.
 
-**Test.** Its cases in `tests/bugs/drained_tables.py`.
+**Test.** Its cases in `tests/bugs/writes/drained_tables.py`.
 
 **Cost.** `RESTORE TABLE` among other statements is a reload, so it gets `40001` if the table is written between it and the commit.

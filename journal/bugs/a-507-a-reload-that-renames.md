@@ -6,6 +6,6 @@
 
 **Fix.** A truncated table is reloaded if it still exists, under any name.
 
-**Test.** Its cases in `tests/bugs/drained_tables.py`.
+**Test.** Its cases in `tests/bugs/writes/drained_tables.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The name is looked up in the checkpoint. If it has moved, a transaction of several statements gets `40001`.
 
-**Test.** Its cases in `tests/bugs/swapped_clones.py`.
+**Test.** Its cases in `tests/bugs/history/swapped_clones.py`.
 
 **Cost.** None.

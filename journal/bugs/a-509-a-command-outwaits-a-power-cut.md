@@ -6,6 +6,6 @@
 
 **Fix.** Every command probes each 15 s, unless its URL says otherwise.
 
-**Test.** Its cases in `tests/bugs/silent_servers.py`.
+**Test.** Its cases in `tests/bugs/operations/silent_servers.py`.
 
 **Cost.** A cut that outlasts the system's number of probes, which on Linux is two and a half minutes, now ends a command.

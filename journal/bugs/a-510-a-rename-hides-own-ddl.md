@@ -6,6 +6,6 @@
 
 **Fix.** A clone compares the table's schema with the committed one, and a restore looks for its id.
 
-**Test.** Its cases in `tests/bugs/renamed_guards.py`.
+**Test.** Its cases in `tests/bugs/writes/renamed_guards.py`.
 
 **Cost.** None.

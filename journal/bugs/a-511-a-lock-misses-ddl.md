@@ -6,6 +6,6 @@
 
 **Fix.** It relies on the table's definition, and each query checks it.
 
-**Test.** Its cases in `tests/bugs/renamed_guards.py`.
+**Test.** Its cases in `tests/bugs/writes/renamed_guards.py`.
 
 **Cost.** Any `ALTER` by another now breaks a lock. Queries under one are planned as those after a write are.

@@ -11,4 +11,4 @@ But PostgreSQL moves out the largest value of any row of over 2 kB.
 
 **Cost.** So does a true null in place of such an array. Sizes are Silt's, so the limit has a margin, and is no proof. What it misses is [A-720](a-720-a-small-array-that-left-its-row.md).
 
-**Tests.** The cases of A-520 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-520 in `tests/bugs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A source that followed such a topic stops after the upgrade.
 
-**Tests.** The cases of A-521 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-521 in `tests/bugs`.

@@ -31,4 +31,4 @@ And the rows that trade keys are told of, but are not right until the next snaps
 **The case that broke under load** was that of rows that trade keys. Its records were not kept, but freezing Connect gave the same symptom in two ways. One is a hang, [Y-64](y-64-a-snapshot-amid-a-transaction.md).
 The other was the case's own: it waited for a last row, which can come in the snapshot, and so up to 8 s before the changes that raise the warning. It now waits for a second one.
 
-**Tests.** The cases of A-522 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-522 in `tests/bugs`.

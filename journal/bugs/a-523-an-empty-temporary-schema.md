@@ -6,6 +6,6 @@
 
 **Fix.** Each commit of DDL notes whether the schema is empty, and nothing is lost with an empty one.
 
-**Test.** Its cases in `tests/bugs/pooled_sessions.py`.
+**Test.** Its cases in `tests/bugs/protocol/pooled_sessions.py`.
 
 **Cost.** None.

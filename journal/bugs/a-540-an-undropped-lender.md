@@ -6,7 +6,7 @@
 
 **Cause.** A borrower names its lender by id, and `UNDROP` makes a new id. Both went on from the same value, each with its own sequence.
 
-**Fix.** The commit of an `UNDROP` [joins them again](../../crates/core/src/catalog/shared_sequences.rs), whichever returns first. The lender skips what its borrowers have reserved meanwhile, dropped ones included.
+**Fix.** The commit of an `UNDROP` [joins them again](../../crates/core/src/catalog/old_sequences.rs), whichever returns first. The lender skips what its borrowers have reserved meanwhile, dropped ones included.
 
 **Cost.** The borrowers get a new schema version, so a write that is open on one may get `40001`. Tables that `1cfe6aed` undropped stay apart.
 

@@ -6,6 +6,6 @@
 
 **Fix.** If the usual delimiter leaves whole pairs, the quotes choose nothing, and the load asks.
 
-**Test.** Its cases in `tests/bugs/swaps_and_quotes.py`.
+**Test.** Its cases in `tests/bugs/files/swaps_and_quotes.py`.
 
 **Cost.** None that is known.

@@ -6,6 +6,6 @@
 
 **Fix.** Only a schema that exists can be noted as empty.
 
-**Test.** Its cases in `tests/bugs/pooled_sessions.py`.
+**Test.** Its cases in `tests/bugs/protocol/pooled_sessions.py`.
 
 **Cost.** None.

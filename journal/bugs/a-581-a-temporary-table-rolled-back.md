@@ -6,6 +6,6 @@
 
 **Fix.** It is noted as its commit is proposed.
 
-**Test.** Its cases in `tests/bugs/pooled_sessions.py`.
+**Test.** Its cases in `tests/bugs/protocol/pooled_sessions.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Once a table that it has read is gone from its name, a transaction may change no other of that name in any schema.
 
-**Test.** Its cases in `tests/bugs/late_writers.py`.
+**Test.** Its cases in `tests/bugs/writes/late_writers.py`.
 
 **Cost.** It gets `40001` even if it wrote the schema.

@@ -6,6 +6,6 @@
 
 **Fix.** It is followed.
 
-**Test.** Its cases in `tests/bugs/late_writers.py`.
+**Test.** Its cases in `tests/bugs/writes/late_writers.py`.
 
 **Cost.** None.

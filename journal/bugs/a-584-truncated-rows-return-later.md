@@ -6,6 +6,6 @@
 
 **Fix.** Only one that dates from the first read is trusted.
 
-**Test.** Its cases in `tests/bugs/late_writers.py`.
+**Test.** Its cases in `tests/bugs/writes/late_writers.py`.
 
 **Cost.** A premise for each table that several statements of a transaction change.

@@ -6,6 +6,6 @@
 
 **Fix.** Such an update no longer counts, where keys are told apart.
 
-**Test.** Its cases in `tests/bugs/topic_mends.py`.
+**Test.** Its cases in `tests/bugs/kafka/topic_mends.py`.
 
 **Cost.** Such a table may need a blocking snapshot.

@@ -6,6 +6,6 @@
 
 **Fix.** It raises the doubt, which only a whole snapshot ends.
 
-**Test.** Its cases in `tests/bugs/topic_mends.py`.
+**Test.** Its cases in `tests/bugs/kafka/topic_mends.py`.
 
 **Cost.** None that is known.

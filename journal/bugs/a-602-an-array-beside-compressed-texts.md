@@ -6,6 +6,6 @@
 
 **Fix.** Each counts as if it had been compressed to the array's size.
 
-**Test.** Its cases in `tests/bugs/topic_mends.py`.
+**Test.** Its cases in `tests/bugs/kafka/topic_mends.py`.
 
 **Cost.** More true nulls in wide rows stop a source, and ask for `REPLICA IDENTITY FULL`.

@@ -6,6 +6,6 @@
 
 **Fix.** That is assumed only of columns that the topic has always had.
 
-**Test.** Its cases in `tests/bugs/topic_mends.py`.
+**Test.** Its cases in `tests/bugs/kafka/topic_mends.py`.
 
 **Cost.** The return of a later column is missed if only a new partition shows it.

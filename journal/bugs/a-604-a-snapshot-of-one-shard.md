@@ -6,6 +6,6 @@
 
 **Fix.** A new run of Debezium begins no count in a shared topic.
 
-**Test.** Its cases in `tests/bugs/topic_mends.py`.
+**Test.** Its cases in `tests/bugs/kafka/topic_mends.py`.
 
 **Cost.** There, Y-63 is noticed only if the snapshot plainly has no position before it.

@@ -6,6 +6,6 @@
 
 **Fix.** The attempt was taken back.
 
-**Test.** Its cases in `tests/bugs/short_absences.py`.
+**Test.** Its cases in `tests/bugs/log/short_absences.py`.
 
 **Cost.** K-24's wait of 20 s stays.

@@ -6,6 +6,6 @@
 
 **Fix.** A table records the LSN of its last truncation, restore or bulk load, and the premise compares that. A separate edit sets it, which only commits of data version 17 make. Had the truncation's own edit set it, a node that replays an old entry would differ from one whose snapshot covers it.
 
-**Test.** Its cases in `tests/bugs/beside_ddl.py`, which wait until every tablet has been replaced twice.
+**Test.** Its cases in `tests/bugs/writes/beside_ddl.py`, which wait until every tablet has been replaced twice.
 
 **Cost.** One small edit for each truncation.

@@ -6,6 +6,6 @@
 
 **Fix.** They use the statement's own.
 
-**Test.** Its cases in `tests/bugs/beside_ddl.py`.
+**Test.** Its cases in `tests/bugs/writes/beside_ddl.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Each query checks them against the snapshot's catalog. The first alone would not do, since its error can be rolled back to a savepoint.
 
-**Test.** Its cases in `tests/bugs/beside_ddl.py` and `tests/bugs/straddlers.py`.
+**Test.** Its cases in `tests/bugs/writes/beside_ddl.py` and `tests/bugs/writes/straddlers.py`.
 
 **Cost.** A `LOCK` that comes after the snapshot fails the next query if its table was altered between the two.

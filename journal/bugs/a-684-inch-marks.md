@@ -6,6 +6,6 @@
 
 **Fix.** Only one that leaves no stray quote can win.
 
-**Test.** Its cases in `tests/bugs/beside_ddl.py`.
+**Test.** Its cases in `tests/bugs/writes/beside_ddl.py`.
 
 **Cost.** More files that two delimiters fit need `--delimiter`.

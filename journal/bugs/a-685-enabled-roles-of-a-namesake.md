@@ -6,6 +6,6 @@
 
 **Fix.** So do the catalogs of roles and rights.
 
-**Test.** Its cases in `tests/bugs/beside_ddl.py`.
+**Test.** Its cases in `tests/bugs/writes/beside_ddl.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It is also taken apart if the query names a `CHAR(n)` and reads a table with a `VARCHAR`. The low end then gives the parameter its type.
 
-**Test.** Its cases in `tests/bugs/beside_ddl.py` and `tests/bugs/straddlers.py`.
+**Test.** Its cases in `tests/bugs/writes/beside_ddl.py` and `tests/bugs/writes/straddlers.py`.
 
 **Cost.** Such a query is planned twice more.

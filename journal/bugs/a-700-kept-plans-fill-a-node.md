@@ -6,6 +6,6 @@
 
 **Fix.** The cache has a budget, `engine.plan_bytes`. A plan's weight is estimated from its nodes, columns, expressions and constants, and is taken again at each use, since it grows. Counting allocations was not tried: a plan shares much with its input, and grows on other threads. The cache of parsed statements had the same mistake, and now counts the lengths of their texts.
 
-**Test.** Its cases in `tests/bugs/kept_plans.py`.
+**Test.** Its cases in `tests/bugs/overload/kept_plans.py`.
 
 **Cost.** A plan of over a sixth of that budget is not kept, nor a plan of one text that takes over a twelfth. With the large constant, the node stays at 271 MiB. On a view with a list of 8,000 ids it had 255 MiB after 100 texts, where it had had 671.

@@ -6,6 +6,6 @@
 
 **Fix.** In a user's view of the past, every other system table is refused if the reader's or the login's present name was then another's. That also covers a role which was renamed to it.
 
-**Test.** Its cases in `tests/bugs/beside_ddl.py`.
+**Test.** Its cases in `tests/bugs/writes/beside_ddl.py`.
 
 **Cost.** Such a reader also gets `42501` from views of system tables that show no name.

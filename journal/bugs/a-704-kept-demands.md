@@ -6,6 +6,6 @@
 
 **Fix.** They are weighed too. All together may take 16 MiB, and the stalest go first. One of over 2 MiB is not recorded.
 
-**Test.** Its case in `tests/bugs/kept_demands.py`. Without the fix, the node grew from 297 MiB to 750.
+**Test.** Its case in `tests/bugs/overload/kept_demands.py`. Without the fix, the node grew from 297 MiB to 750.
 
 **Cost.** An aggregate whose expressions take over 2 MiB earns no automatic rollup. Each recorded query walks its expressions once more.

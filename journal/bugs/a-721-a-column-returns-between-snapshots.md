@@ -10,4 +10,4 @@
 
 **Cost.** A column that returns in a whole snapshot is in doubt until that has been counted.
 
-**Tests.** The cases of A-721 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-721 in `tests/bugs`.

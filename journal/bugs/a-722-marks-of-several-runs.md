@@ -16,4 +16,4 @@
 
 **Cost.** More look-ups after a crash, if some partition had been idle for a second. It assumes that Connect takes over a second to start again, by its workers' clocks.
 
-**Tests.** The cases of A-722 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-722 in `tests/bugs`.

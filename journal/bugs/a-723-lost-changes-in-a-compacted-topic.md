@@ -10,4 +10,4 @@
 
 **Cost.** If Kafka has removed records of the repeated stretch, a row can go back for a while in a new partition. A key that moves to an old one just then is still judged by that one's mark, so the manual asks Kafka to keep that stretch whole.
 
-**Tests.** The cases of A-723 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-723 in `tests/bugs`.

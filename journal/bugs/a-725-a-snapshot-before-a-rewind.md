@@ -16,4 +16,4 @@
 
 **Cost.** The limits of A-522 hold for that replay too.
 
-**Tests.** The cases of A-725 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-725 in `tests/bugs`.

@@ -22,4 +22,4 @@ Its other two uses only leave out checks during a copy that the upgrade interrup
 **What remains.** Older records are not judged again, since that could raise an alarm that the upgrade alone has caused. So what had gone wrong before it, such as a generated column, is not told of, and the changelog says so.
 A table of a shared topic is known only if it is among the last records, up to 50,000, or has a later one. [A-860](a-860-a-truncate-among-unknown-tables.md) has what a `TRUNCATE` does until then.
 
-**Tests.** `tests/bugs/upgraded_warnings.py`, from a cluster and a broker that `1cfe6aed` left.
+**Tests.** `tests/bugs/kafka/upgraded_warnings.py`, from a cluster and a broker that `1cfe6aed` left.

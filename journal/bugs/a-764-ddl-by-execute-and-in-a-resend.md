@@ -8,6 +8,6 @@
 
 The commit's own answer was not used, so that a proposal which is sent again after a lost reply can never hide a real change. So two sendings that commit at the same moment may both be listed, as a commit in doubt is.
 
-**Test.** `tests/bugs/recorded_ddl.py`.
+**Test.** `tests/bugs/operations/recorded_ddl.py`.
 
 **Cost.** One more call to the log for a numbered transaction that has DDL.

@@ -7,6 +7,6 @@
 **Fix.** The choice is made on the syntax tree, by casts, calls, collations, and intervals such as `INTERVAL '1' DAY`, whose placeholder PostgreSQL also kept. A view with one of the forms that the completion cannot follow is shown as it was written, and needs its key, as before.
 Planning the completed text would be surer, but the functions that show a definition have only a catalog, and no planner.
 
-**Test.** Its cases in `tests/bugs/spelled_views.py`.
+**Test.** Its cases in `tests/bugs/dumps/spelled_views.py`.
 
 **Cost.** A view that has such a form and also a `name` is again not restored into PostgreSQL. That is part of L-196.

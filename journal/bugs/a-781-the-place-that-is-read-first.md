@@ -7,6 +7,6 @@
 **Fix.** The places are put in PostgreSQL's order. An upsert's `SET` still comes first. [A-900](a-900-a-number-that-group-by-repeats.md) is about places that cannot be described apart.
 `sum` of a `REAL` is a double in Silt, which is a listed difference, so a parameter that is first compared with it is one too.
 
-**Test.** Its cases in `tests/bugs/first_places.py`.
+**Test.** Its cases in `tests/bugs/protocol/first_places.py`.
 
 **Cost.** One more copy of the syntax tree, for a query that repeats such a number.

@@ -7,6 +7,6 @@
 **Fix.** Such a view is shown with those columns in its `GROUP BY`. It is still listed as needing the key, so a column that the completion misses does not fail a restore into Silt.
 The forms that cannot be completed are left in [L-196](l-196-views-that-are-not-restored-or-replaced.md).
 
-**Test.** Its case in `tests/bugs/spelled_views.py`.
+**Test.** Its case in `tests/bugs/dumps/spelled_views.py`.
 
 **Cost.** None that was measured.

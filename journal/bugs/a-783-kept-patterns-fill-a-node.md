@@ -7,6 +7,6 @@
 **Fix.** A thread only refers to a large pattern. The queries that use it hold it, and so does one list of 96 MiB, by an estimate. With the list alone, queries could push out each other's patterns, and compile one for each row.
 The estimate leaves out the library's scratch space for each thread that searches at once. Work outside a query's threads keeps its eight patterns as before.
 
-**Test.** Its case in `tests/bugs/kept_patterns.py`.
+**Test.** Its case in `tests/bugs/overload/kept_patterns.py`.
 
 **Cost.** A large pattern that does not fit in the list is compiled again for each query. Threads share one that does, which was not timed. After 30 of those queries the idle node has 51 MiB allocated. An unoptimised build still had 605 MiB resident, with its binary and the slack of its allocator.

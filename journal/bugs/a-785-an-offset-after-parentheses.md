@@ -6,6 +6,6 @@
 
 **Fix.** They are two clauses, and the parentheses are dropped before `OFFSET` too. A clause that is on both sides, which PostgreSQL refuses, still makes a subquery.
 
-**Test.** Its cases in `tests/bugs/enclosed_queries.py`.
+**Test.** Its cases in `tests/bugs/sql/enclosed_queries.py`.
 
 **Cost.** An older view of this form now has PostgreSQL's meaning, as with Q-20, and the changelog says so. To keep the old one, its text would have had to be rewritten for dumps, as in [X-142](x-142-an-old-wildcard-in-a-dump.md).

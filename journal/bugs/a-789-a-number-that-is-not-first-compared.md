@@ -4,6 +4,6 @@
 
 **Cause.** J-9's fix gives a number one type only if it is first compared, and only within one query. It does not reach a stored value, `RETURNING`, or [a number in a frame](a-901-a-number-in-a-frame.md).
 
-**Not fixed.** It needs one binder for a whole statement, which was not tried.
+**Fix.** [One function](../one-type-for-a-parameter.md) types each parameter, for the whole statement.
 
-**Test.** Its case in `tests/bugs/later_places.py`, which is expected to fail.
+**Test.** Its case in `tests/bugs/protocol/later_places.py`, and those in `one_type.py`.

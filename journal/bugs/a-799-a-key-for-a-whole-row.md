@@ -6,6 +6,6 @@
 
 **Fix.** These are written out as plain columns in the copy that is searched.
 
-**Test.** Its case in `tests/bugs/spelled_views.py`.
+**Test.** Its case in `tests/bugs/dumps/spelled_views.py`.
 
 **Cost.** A bare column that has the name of a joined table may list that table's key needlessly.

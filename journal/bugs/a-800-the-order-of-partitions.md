@@ -6,6 +6,6 @@
 
 **Fix.** A partitioned table is read in no order. Writing `>=` for `=` in the condition did not help, and trusting only numbers, dates and bytes left [A-804](a-804-partitions-are-sorted.md). So two tables of `resumed_keys.py` no longer have partitions.
 
-**Test.** Its cases in `tests/bugs/last_keys.py`.
+**Test.** Its cases in `tests/bugs/mysql/last_keys.py`.
 
 **Cost.** An interrupted copy reads such a table again, as it did before the fix of G-61.

@@ -6,6 +6,6 @@
 
 **Fix.** Each of those bytes is greater than `?`. So in an ascending column the key as it was read is still a lower bound, and it is used.
 
-**Test.** Its cases in `tests/bugs/last_keys.py`.
+**Test.** Its cases in `tests/bugs/mysql/last_keys.py`.
 
 **Cost.** A descending column still notes no such key.

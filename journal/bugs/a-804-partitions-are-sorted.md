@@ -6,6 +6,6 @@
 
 **Fix.** That of [A-800](a-800-the-order-of-partitions.md): a partitioned table is read in no order.
 
-**Test.** Its cases in `tests/bugs/last_keys.py`.
+**Test.** Its cases in `tests/bugs/mysql/last_keys.py`.
 
 **Cost.** [A-905](a-905-partitions-with-few-first-values.md).

@@ -13,4 +13,4 @@ Comparing only within a topic would end that. But then the usual source, of one 
 
 **Cost.** A source with such connectors misses a restore that only another partition shows.
 
-**Tests.** The cases of A-820 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-820 in `tests/bugs`.

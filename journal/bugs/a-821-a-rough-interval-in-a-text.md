@@ -8,4 +8,4 @@
 
 **Fix.** That check looks inside the cast. So does the one for arrays of enums, which had the same mistake.
 
-**Tests.** The cases of A-821 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-821 in `tests/bugs`.

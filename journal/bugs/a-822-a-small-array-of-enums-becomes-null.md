@@ -10,4 +10,4 @@
 
 **Cost.** A true null in place of more still stops the source, even in a narrow table: its records need not have all its columns. Fewer are judged as any other array is.
 
-**Tests.** The cases of A-822 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-822 in `tests/bugs`.

@@ -8,4 +8,4 @@
 
 **Fix.** While a half waits, a partition's rows are taken if the first change behind them is no later than that half. No change is put off for that.
 
-**Tests.** The cases of A-823 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-823 in `tests/bugs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A change of Debezium's first transaction is not undone by a `TRUNCATE` with an earlier time.
 
-**Tests.** The cases of A-824 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-824 in `tests/bugs`.

@@ -10,4 +10,4 @@
 
 **Cost.** That LSN is stored only in its partition's mark. If Debezium's first transaction replaces every such mark, and the source restarts before the second, the restore is still missed, as in [Y-54](y-53-what-a-topic-cannot-show.md).
 
-**Tests.** The cases of A-825 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-825 in `tests/bugs`.

@@ -12,4 +12,4 @@
 
 **Open.** A longer outage, or a pause within one run, still wastes the snapshot. Its rows do not tell it from two snapshots, and a warning that ends too soon is worse.
 
-**Tests.** The cases of A-826 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-826 in `tests/bugs`.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried. The first row of the whole snapshot would be a true bound, but may be in a topic that the source lacks. Without the doubt, a stall of Debezium leaves a wrong value in silence, which is worse.
 
-**Tests.** The cases of A-827 in `tests/bugs/cases.txt`.
+**Tests.** The cases of A-827 in `tests/bugs`.

@@ -12,4 +12,4 @@
 
 **What remains.** Those two signs prove nothing. A shard whose namesakes have sent no known record still empties the mirror. Refusing that would break every such mirror whose topic is only renamed.
 
-**Tests.** The cases of A-860 in `tests/bugs/upgraded_gaps.py`.
+**Tests.** The cases of A-860 in `tests/bugs/kafka/upgraded_gaps.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A count of the table at that snapshot.
 
-**Tests.** The cases of A-861 in `tests/bugs/upgraded_gaps.py`.
+**Tests.** The cases of A-861 in `tests/bugs/kafka/upgraded_gaps.py`.

@@ -10,4 +10,4 @@
 
 **What remains.** An earlier drop is missed in this way. If the topic was empty at the upgrade, the columns of its first record are believed.
 
-**Tests.** The cases of A-862 in `tests/bugs/upgraded_gaps.py`.
+**Tests.** The cases of A-862 in `tests/bugs/kafka/upgraded_gaps.py`.

@@ -10,4 +10,4 @@
 
 **What remains.** The second, if the first shard has none of the last 200 records. They then look like those of a dropped column. A snapshot ends the warning.
 
-**Tests.** The cases of A-863 in `tests/bugs/upgraded_gaps.py`.
+**Tests.** The cases of A-863 in `tests/bugs/kafka/upgraded_gaps.py`.

@@ -10,4 +10,4 @@
 
 **What remains.** That number is not stored, so a restart loses it. An incremental snapshot has none, as nothing tells one from the next.
 
-**Tests.** The cases of A-864 in `tests/bugs/upgraded_gaps.py`.
+**Tests.** The cases of A-864 in `tests/bugs/kafka/upgraded_gaps.py`.

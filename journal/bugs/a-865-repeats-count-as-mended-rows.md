@@ -8,4 +8,4 @@
 
 **It is open.** The count would need each partition's mark at the doubt, which is not stored. No fix was tried.
 
-**Tests.** The cases of A-865 in `tests/bugs/upgraded_gaps.py`.
+**Tests.** The cases of A-865 in `tests/bugs/kafka/upgraded_gaps.py`.

@@ -12,4 +12,4 @@
 
 **What remains.** Other types, which users do choose for what Debezium sends as text, such as decimals.
 
-**Tests.** The cases of A-866 in `tests/bugs/upgraded_gaps.py`.
+**Tests.** The cases of A-866 in `tests/bugs/kafka/upgraded_gaps.py`.

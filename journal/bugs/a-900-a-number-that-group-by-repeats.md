@@ -6,6 +6,6 @@
 
 **Fix.** The second description has one parameter for all comparisons in the same words. If that fails too, each place keeps its own type.
 
-**Test.** Its case in `tests/bugs/later_places.py`.
+**Test.** Its case in `tests/bugs/protocol/later_places.py`.
 
 **Cost.** The text of each such comparison is made once, for those queries only.

@@ -6,6 +6,6 @@
 
 **Fix.** If a number is a frame's offset, each of its places keeps its own type, as before J-9.
 
-**Test.** Its case in `tests/bugs/later_places.py`.
+**Test.** Its case in `tests/bugs/protocol/later_places.py`.
 
 **Cost.** J-9's fix does not reach such a number. A parameter that is declared a float is still refused as an offset.

@@ -6,6 +6,6 @@
 
 **Fix.** Both are put in PostgreSQL's order.
 
-**Test.** Its cases in `tests/bugs/later_places.py`.
+**Test.** Its cases in `tests/bugs/protocol/later_places.py`.
 
 **Cost.** None was measured.

@@ -4,6 +4,8 @@
 
 **Cause.** A null is taken for nothing to lose, which holds only if the copy maps null to null.
 
-**Not fixed.** Refusing every null would bring A-786 back. A change does not say whether its statement named the column, and an omitted one would be missed just as well. No other way was tried.
+**At first.** Refusing every null would bring A-786 back. A change does not say whether its statement named the column, and an omitted one would be missed just as well. No other way was tried.
 
-**Test.** Its case in `tests/bugs/moved_nulls.py`, which is expected to fail.
+**Fix.** [The schema records the order of the two `ALTER`s](../a-fence-for-moved-columns.md), and values no longer count.
+
+**Test.** Its case in `tests/bugs/writes/moved_nulls.py`, and the moves of `tests/races`.

@@ -4,6 +4,8 @@
 
 **Cause.** The check has only the schemas of then and now, which do not say whether the `DROP` came first. An `UPDATE` writes whole rows, so it has a value for the dropped column.
 
-**Not fixed.** It needs the order of the `ALTER`s, from the log or the catalog, which was not tried. The manual now states the rule.
+**At first.** It needs the order of the `ALTER`s, from the log or the catalog, which was not tried. The manual now states the rule.
 
-**Test.** Its case in `tests/bugs/moved_nulls.py`, which is expected to fail.
+**Fix.** [The schema records the order of the two `ALTER`s](../a-fence-for-moved-columns.md), and values no longer count.
+
+**Test.** Its case in `tests/bugs/writes/moved_nulls.py`, and the moves of `tests/races`.

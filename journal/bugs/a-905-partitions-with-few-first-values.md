@@ -6,4 +6,4 @@
 
 **Not fixed.** The order might be kept where the whole key is of integers, which was not tried.
 
-**Test.** Its case in `tests/bugs/last_keys.py`, which is expected to fail. It makes six cuts.
+**Test.** Its case in `tests/bugs/mysql/last_keys.py`, which is expected to fail. It makes six cuts.

@@ -1,4 +1,4 @@
-# A-920: A staging table that was rebuilt from itself parts from its table at a swap (open)
+# A-920: A staging table that was rebuilt from itself parts from its table at a swap
 
 **Found by** an independent test of the whole system, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** The copy is its own original, so it looks as much like a table that was swapped in as `t` does, and each is its own heir.
 
-**Open.** No fix was tried. `1cfe6aed` has it too. Two fixes of this class have each left gaps, since they find heirs by name. One sequence that outlives its table would close it, but the manual promises each copy a sequence of its own.
+**At first.** No fix was tried. `1cfe6aed` has it too. Two fixes of this class have each left gaps, since they find heirs by name. One sequence that outlives its table would close it, but the manual promises each copy a sequence of its own.
 
-**Tests.** The cases of A-920 are expected to fail.
+**Fix.** [Counters live in the catalog](../counters.md), so there are no heirs.
+
+**Tests.** The cases of A-920.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a table counts as written, so the clone gets `40001`.
 
-**Test.** Its cases in `tests/bugs/repeatable_clones.py`.
+**Test.** Its cases in `tests/bugs/history/repeatable_clones.py`.
 
 **Cost.** It gets that even if the table was not written. The same zero is read in two places of a commit, which were not tried.

@@ -1,4 +1,4 @@
-# A-940: A table that is undropped and swapped back has no sequence of its own (open)
+# A-940: A table that is undropped and swapped back has no sequence of its own
 
 **Found by** an independent test of shared sequences, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** Since the fix of A-843 the undropped table borrows from the one that replaced it, until that is dropped.
 
-**Open.** That fix is kept, since without it a plain `UNDROP` stops the live table's inserts. `1cfe6aed` loses rows here too, by A-540.
+**At first.** That fix is kept, since without it a plain `UNDROP` stops the live table's inserts. `1cfe6aed` loses rows here too, by A-540.
 
-**Tests.** The cases of A-940 are expected to fail.
+**Fix.** [Counters live in the catalog](../counters.md), so there are no heirs.
+
+**Tests.** The cases of A-940.

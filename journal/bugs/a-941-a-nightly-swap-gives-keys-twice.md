@@ -6,6 +6,6 @@
 
 **Fix.** While its lender still shares a sequence in the committed catalog, a copy draws from that one.
 
-**Test.** Its cases in `tests/bugs/swap_gaps.py`.
+**Test.** Its cases in `tests/bugs/sequences/swap_gaps.py`.
 
 **Cost.** None.

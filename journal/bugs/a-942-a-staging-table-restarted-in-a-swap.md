@@ -1,4 +1,4 @@
-# A-942: A staging table that is restarted and filled in the transaction that drops its lender replaces rows (open)
+# A-942: A staging table that is restarted and filled in the transaction that drops its lender replaces rows
 
 **Found by** an independent test of shared sequences, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** Every borrower owns a sequence from the drop until the commit appoints its heir.
 
-**Open.** No fix was tried. `1cfe6aed` has it too.
+**At first.** No fix was tried. `1cfe6aed` has it too.
 
-**Tests.** The cases of A-942 are expected to fail.
+**Fix.** [Counters live in the catalog](../counters.md), so there are no heirs.
+
+**Tests.** The cases of A-942.

@@ -1,4 +1,4 @@
-# A-943: A clone that is swapped in gives its staging table's keys (open)
+# A-943: A clone that is swapped in gives its staging table's keys
 
 **Found by** an independent test of shared sequences, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** A clone has a sequence of its own, and so is no heir.
 
-**Open.** No fix was tried. `1cfe6aed` has it too.
+**At first.** No fix was tried. `1cfe6aed` has it too.
 
-**Tests.** The cases of A-943 are expected to fail.
+**Fix.** [Counters live in the catalog](../counters.md), so there are no heirs.
+
+**Tests.** The cases of A-943.

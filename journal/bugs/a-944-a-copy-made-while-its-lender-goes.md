@@ -1,4 +1,4 @@
-# A-944: A copy that is being made while its lender is dropped gives its table's keys (open)
+# A-944: A copy that is being made while its lender is dropped gives its table's keys
 
 **Found by** an independent test of shared sequences, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** The copy names a lender that has gone before its commit, so nothing joins it to the heir. That commit should get `40001`.
 
-**Open.** No fix was tried. `1cfe6aed` has it too.
+**At first.** No fix was tried. `1cfe6aed` has it too.
 
-**Tests.** The cases of A-944 are expected to fail.
+**Fix.** [Counters live in the catalog](../counters.md), so there are no heirs.
+
+**Tests.** The cases of A-944.

@@ -1,4 +1,4 @@
-# A-945: After `UNDROP`, a table that was rebuilt and widened stops at its old limit (open)
+# A-945: After `UNDROP`, a table that was rebuilt and widened stops at its old limit
 
 **Found by** an independent test of shared sequences, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** Since the fix of A-745 it borrows again, unless it has already passed the limit.
 
-**Open.** That fix is kept, because A-745 replaced rows. Dropping `t_old` again ends this.
+**At first.** That fix is kept, because A-745 replaced rows. Dropping `t_old` again ends this.
 
-**Tests.** The cases of A-945 are expected to fail.
+**Fix.** [Counters live in the catalog](../counters.md), so there are no heirs.
+
+**Tests.** The cases of A-945.

@@ -1,4 +1,4 @@
-# A-946: `UNDROP` of a copy moves the sequence of an unrelated table (open)
+# A-946: `UNDROP` of a copy moves the sequence of an unrelated table
 
 **Found by** an independent test of shared sequences, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** Since the fix of A-841, any borrower with the original's name and a column of that name passes for the heir.
 
-**Open.** That fix is kept, because A-841 replaced rows, and this only skips or uses up values.
+**At first.** That fix is kept, because A-841 replaced rows, and this only skips or uses up values.
 
-**Tests.** The cases of A-946 are expected to fail.
+**Fix.** [Counters live in the catalog](../counters.md), so there are no heirs.
+
+**Tests.** The cases of A-946.

@@ -6,6 +6,6 @@
 
 **Fix.** The heir's sequence skips past that of any borrower which the commit has renumbered.
 
-**Test.** Its cases in `tests/bugs/swap_gaps.py`.
+**Test.** Its cases in `tests/bugs/sequences/swap_gaps.py`.
 
 **Cost.** None.

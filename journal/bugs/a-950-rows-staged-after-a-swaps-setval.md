@@ -1,4 +1,4 @@
-# A-950: Rows that are staged after a swap's `setval`, in its transaction, get keys that the table gives again (open)
+# A-950: Rows that are staged after a swap's `setval`, in its transaction, get keys that the table gives again
 
 **Found by** an independent test of shared sequences, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** Until the commit, `staging` takes values from the dropped lender, and the heir's new sequence does not skip them.
 
-**Open.** No fix was tried. `1cfe6aed` has it too.
+**At first.** No fix was tried. `1cfe6aed` has it too.
 
-**Tests.** The cases of A-950 are expected to fail.
+**Fix.** [Counters live in the catalog](../counters.md), so there are no heirs.
+
+**Tests.** The cases of A-950.

@@ -1,4 +1,4 @@
-# A-960: A key of `GROUP BY` that is spelled in two ways does not type its number (open)
+# A-960: A key of `GROUP BY` that is spelled in two ways does not type its number
 
 **Found by** an independent test of the fixes of A-900 to A-902, by a model. Those caused it.
 
@@ -6,6 +6,6 @@
 
 **Cause, by reading.** Places are joined by their text, so two spellings of one key count as two places, and each place then keeps its own type.
 
-**Open.** No fix was tried. Those fixes are kept: of 492 queries, 68 differed from PostgreSQL before them and 47 after, of which 16 are A-960 or A-961.
+**Fix.** [One function](../one-type-for-a-parameter.md) types each parameter, for the whole statement. Before it, those fixes had been kept: of 492 queries, 68 differed from PostgreSQL before them and 47 after, of which 16 are A-960 or A-961.
 
-**Tests.** The case of A-960 is expected to fail.
+**Tests.** Its case in `tests/bugs/protocol/respelled_keys.py`.

@@ -1,4 +1,4 @@
-# A-961: A number that is compared with a `NUMERIC`, and is a frame's offset, loses its type (open)
+# A-961: A number that is compared with a `NUMERIC`, and is a frame's offset, loses its type
 
 **Found by** an independent test of the fixes of A-900 to A-902, by a model. Those caused it.
 
@@ -6,6 +6,6 @@
 
 **Cause, by reading.** A parameter in a frame is left untyped, although only a float is refused there.
 
-**Open.** No fix was tried. Those fixes are kept: of 492 queries, 68 differed from PostgreSQL before them and 47 after, of which 16 are A-960 or A-961.
+**Fix.** [One function](../one-type-for-a-parameter.md) types each parameter, for the whole statement. Before it, those fixes had been kept: of 492 queries, 68 differed from PostgreSQL before them and 47 after, of which 16 are A-960 or A-961.
 
-**Tests.** The case of A-961 is expected to fail.
+**Tests.** Its case in `tests/bugs/protocol/respelled_keys.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** It is noted under the name of the copy's own lender.
 
-**Test.** Its cases in `tests/bugs/current_values.py`.
+**Test.** Its cases in `tests/bugs/sequences/current_values.py`.
 
 **Cost.** None. An insert into `t` itself in such a transaction still leaves `currval` as it was.

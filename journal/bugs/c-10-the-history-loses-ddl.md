@@ -9,6 +9,6 @@
 The wait ends after two seconds, and nobody waits again until a write has succeeded. So a cluster that takes no rows can still be mended by DDL. For that reason too, the record is no part of the DDL's own transaction.
 A node that dies between the two commits loses the record, but has then acknowledged nothing, unless the wait had ended.
 
-**Test.** Its cases, in `tests/bugs/suspected_cases.py`.
+**Test.** Its cases, in `tests/bugs/sources/suspected_cases.py`.
 
 **Cost.** One more commit for each transaction with DDL.

@@ -6,6 +6,6 @@
 
 **Fix.** Two delimiters that fit are always an error, and a header now helps to choose. A partition with no column is an error wherever the table has a key. `COPY … FROM STDIN` reads no file, and is unchanged.
 
-**Test.** Its cases in `tests/bugs/suspected_cases.py`.
+**Test.** Its cases in `tests/bugs/sources/suspected_cases.py`.
 
 **Cost.** Such a `COPY` needs `DELIMITER`, or a list of columns.

@@ -6,6 +6,6 @@
 
 **Fix.** The reader gets a warning that names the node. An error was rejected, since the list is needed most when a node hangs.
 
-**Test.** A case in `tests/bugs/recorded_ddl.py`.
+**Test.** A case in `tests/bugs/operations/recorded_ddl.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found by a review of sources, by a model, and shown by an independent test. Afte
 
 **Fix.** Each position has the time up to which it has every record. A hole in the offsets stops the source if that time is older than the setting.
 
-**Test.** The cases of C-3 in `tests/bugs/cases.txt`.
+**Test.** The cases of C-3 in `tests/bugs`.
 
 **Cost.** An idle topic is committed 16 times in each `delete.retention.ms`. Reading the setting needs `DESCRIBE_CONFIGS`.

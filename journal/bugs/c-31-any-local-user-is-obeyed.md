@@ -8,6 +8,6 @@
 
 **Fix.** Such nodes are all on loopback, so each asks the kernel whose the other end of a connection is, and talks only to its own user. The caller checks too, for the port of a node that is down. A secret in the cluster's folder was rejected: every `silt node` that is started by itself would need a new flag, and a handshake without TLS can be relayed. Certificates by default would cost 20% more CPU on log nodes.
 
-**Tests.** The cases of C-31 in `tests/bugs/cases.txt`.
+**Tests.** The cases of C-31 in `tests/bugs`.
 
 **Cost.** One or two netlink calls for each new connection, and nothing for each call. Nodes of different users need `--certs`, and so does a system other than Linux. The emulator's keys are still fixed.

@@ -6,6 +6,6 @@ Found by a review of sources, by a model, and shown by an independent test. 9,80
 
 **Fix.** Each partition has [a mark](../ordering-kafka.md), which is committed with its offset.
 
-**Test.** The cases of C-4 in `tests/bugs/cases.txt`.
+**Test.** The cases of C-4 in `tests/bugs`.
 
 **Cost.** Each record's `source` is parsed apart from its row, and a commit has about ten more numbers for each partition that moved.

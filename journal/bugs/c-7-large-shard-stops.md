@@ -8,6 +8,6 @@
 
 **Fix.** The new rows are written in pieces under an alias of the shard's name, which one commit shows. See [Replacing a shard](../replacing-a-shard.md).
 
-**Test.** `a_shard_that_is_larger_than_a_commit_is_copied_again`, and the cases of C-7 in `tests/bugs/shard_rewrites.py`, for all three kinds of source.
+**Test.** `a_shard_that_is_larger_than_a_commit_is_copied_again`, and the cases of C-7 in `tests/bugs/sources/shard_rewrites.py`, for all three kinds of source.
 
 **Cost.** A large later copy writes its rows twice, and the table holds both copies for a while. The catalog has two new fields, and the log two new events.

@@ -6,6 +6,6 @@ Found by a review of sources, by a model, and shown by an independent test. They
 
 **Fix.** The shard's rows are filled in, in pieces, as for Y-8.
 
-**Test.** The cases of C-8 in `tests/bugs/cases.txt`.
+**Test.** The cases of C-8 in `tests/bugs`.
 
 **Cost.** The source's other tables wait meanwhile.

@@ -4,7 +4,7 @@
 
 **Cause.** The fix of D-74 looks only at the direct operands of a comparison. Anywhere else the parameter becomes a text.
 
-**Fix.** [`foreign.rs`](../../crates/query/src/planner/checks/foreign.rs) follows such values through the plan, and refuses to sort them, or to compare them only with each other and with literals.
+**Fix.** [`foreign.rs`](../../crates/syntax/src/checks/foreign.rs) follows such values through the plan, and refuses to sort them, or to compare them only with each other and with literals.
 They can still be stored, or compared with a table's column, as in `MERGE … USING (VALUES ($1))`.
 
 **Test.** The case of D-104.

@@ -8,6 +8,6 @@
 
 **Fix.** It now also gives away the role's dropped and truncated tables, in the log. `DROP OWNED` gives them to whoever runs it. An `UNDROP` that is still open at any revocation fails with `40001`.
 
-**Tests.** The cases of E-1 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-1 in `tests/bugs`.
 
 **Cost.** That `40001` comes for an unrelated revocation too.

@@ -8,6 +8,6 @@
 
 **Fix.** Tables and columns have identities, which `UNDROP` hands on. A second `UNDROP` of one drop needs a superuser, and gives a clone without grants.
 
-**Tests.** The cases of E-10 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-10 in `tests/bugs`.
 
 **Cost.** A few bytes in the catalog for each column of such a table. One that `1cfe6aed` undropped has no link, and still counts as a namesake.

@@ -8,6 +8,6 @@
 
 **Fix.** The owner is checked for the old table and for today's. If a replaced view's table name meant another table, the reader needs a right of its own to that.
 
-**Tests.** The cases of E-11 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-11 in `tests/bugs`.
 
 **Cost.** A mere reader of a view that was rewritten for a new table does not see the old table through it.

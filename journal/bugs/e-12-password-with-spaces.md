@@ -8,6 +8,6 @@
 
 **Fix.** It is cut at such an option, at any mark of a secret inside a string, and at a string after `CONNECTION`. `silt.queries` and syntax errors get the first rule too.
 
-**Tests.** The cases of E-12 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-12 in `tests/bugs`.
 
 **Cost.** A statement with such a word in a literal is recorded only up to it.

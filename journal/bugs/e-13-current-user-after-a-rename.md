@@ -8,6 +8,6 @@
 
 **Fix.** Each query takes them from its newest catalog. One that reads no relation takes no snapshot, and uses the latest that its node has seen.
 
-**Tests.** The cases of E-13 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-13 in `tests/bugs`.
 
 **Cost.** None.

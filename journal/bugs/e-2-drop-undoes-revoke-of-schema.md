@@ -8,6 +8,6 @@
 
 **Fix.** All checks of the past are in `core/src/past/rights.rs`. A dropped table's owner needs `USAGE` on the schema that it was last in.
 
-**Tests.** The cases of E-2 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-2 in `tests/bugs`.
 
 **Cost.** If that schema is gone and anything has been revoked, only a superuser reads the table's past.

@@ -8,6 +8,6 @@
 
 **Fix.** The owner of then lends its rights only if the text and the relations are unchanged. Always taking today's owner was simpler, but `REASSIGN OWNED` would then close every view's past to its readers.
 
-**Tests.** The cases of E-3 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-3 in `tests/bugs`.
 
 **Cost.** None.

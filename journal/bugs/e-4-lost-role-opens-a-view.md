@@ -8,6 +8,6 @@
 
 **Fix.** They ask the present too, and are true only if both agree. A view may also hide rows from the members of a role, so one that asks about a right which was gained since is refused. In the past, `pg_roles` and `pg_auth_members` show no lost power either.
 
-**Tests.** The cases of E-4 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-4 in `tests/bugs`.
 
 **Cost.** That refusal, which is `42501`.

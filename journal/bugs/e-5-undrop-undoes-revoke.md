@@ -8,6 +8,6 @@
 
 **Fix.** Each such statement adds `NoteRevocation`, and `has_revoked_since` covers both transactions. An `UNDROP` itself no longer counts as one, which used to strip the next table's grants.
 
-**Tests.** The cases of E-5 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-5 in `tests/bugs`.
 
 **Cost.** A `REVOKE` that takes nothing now also makes `UNDROP` leave out grants, with its notice.

@@ -8,6 +8,6 @@
 
 **Fix.** It takes the mirror's identity and family. The notice names every earlier snapshot, since a table may have replaced another by `CREATE TABLE AS`. For the same reason it lists the copies of tables that are gone. It also names versioned buckets and `damaged-…` files, which C-33 asked for.
 
-**Tests.** The cases of E-6 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-6 in `tests/bugs`.
 
 **Cost.** The notice may name more than has the row.

@@ -8,6 +8,6 @@
 
 **Fix.** A materialized view is always a security barrier, in the past too.
 
-**Tests.** The cases of E-7 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-7 in `tests/bugs`.
 
 **Cost.** Only plain comparisons with values reach the scans under it. That was not timed.

@@ -8,7 +8,7 @@
 
 **Fix.** `VACUUM FULL` first marks the table. Nodes, and the log behind them, record its scans with exact bounds as scans of everything. Dropping only the earlier heat would have missed the later query, and blurring every table's bounds would cost clusters that erase nothing.
 
-**Tests.** The cases of E-8 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-8 in `tests/bugs`.
 
 **Cost.** New query nodes warm such a table less selectively. Sliding ranges, and long ranges of integers and times, are kept.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `Error::without_values` gives only the SQLSTATE of an error that users' data can cause. The system table still has the text.
 
-**Tests.** The cases of E-9 in `tests/bugs/cases.txt`.
+**Tests.** The cases of E-9 in `tests/bugs`.
 
 **Cost.** The log says less.

@@ -6,7 +6,7 @@ In the `ON` of a nested query, a name that two of its tables have was taken for 
 
 **Cause.** The check of [K-93](k-93-a-subquery-has-a-name-twice.md) knew no scopes. So it looked only at the clauses in which a name is sure to mean a column of the query's own tables.
 
-**Fix.** [`ambiguous_names.rs`](../../crates/query/src/planner/dialect/ambiguous_names.rs) takes its place, and looks every name up by PostgreSQL's rules.
+**Fix.** [`ambiguous_names.rs`](../../crates/syntax/src/dialect/ambiguous_names.rs) takes its place, and looks every name up by PostgreSQL's rules.
 A stored view is not checked, so it stays readable and keeps its meaning, as [S-91](s-91-old-views-of-refused-forms.md) demands.
 
 **Tests.** The cases of F-150. One of them checks that a nearer name still hides an ambiguous one.

@@ -8,6 +8,6 @@
 
 **Fix.** Each position is committed with a witness, which the server must show at every connection: the last transaction, or a stamp in the publication's comment. Otherwise every table is copied. [The design](../proving-a-mirror.md) has the options.
 
-**Test.** `a_server_that_is_restored_from_a_copy_of_its_disk_is_copied_again`, and `tests/bugs/source_history.py`.
+**Test.** `a_server_that_is_restored_from_a_copy_of_its_disk_is_copied_again`, and `tests/bugs/postgres_sources/source_history.py`.
 
 **Cost.** Three more numbers in each commit, the last transaction sent again at a connection, and a `COMMENT` in PostgreSQL after a copy, after some DDL, and when the tables fall idle.

@@ -8,6 +8,6 @@
 
 **Fix.** It follows a type through any number of them. A composite type that it finds there is refused, as one elsewhere is.
 
-**Test.** The cases of G-50 in `tests/bugs/cases.txt`.
+**Test.** The cases of G-50 in `tests/bugs`.
 
 **Cost.** A source with a range over a composite type stops.

@@ -8,6 +8,6 @@
 
 **Fix.** No transaction is committed until a look has seen it. If that finds a change of columns, the commit waits until the stream has passed it. [The design](../proving-a-mirror.md) has the options.
 
-**Test.** The cases of G-6, and `tests/bugs/source_random.py`.
+**Test.** The cases of G-6, and `tests/bugs/postgres_sources/source_random.py`.
 
 **Cost.** A look for each commit of a source that is not behind. The design has the delay that this adds.

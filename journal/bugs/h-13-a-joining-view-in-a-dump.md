@@ -6,6 +6,6 @@
 
 **Fix.** A table with no primary key may be joined by any columns. Readers compute the join, so no answer depends on the key. It only says which table gets the rollup, and that is chosen again when a key is added.
 
-**Test.** Its case, in `tests/bugs/backups_cases.py`.
+**Test.** Its case, in `tests/bugs/history/backups_cases.py`.
 
 **Cost.** While no table has a key, the rollup may be of the smaller one.

@@ -6,6 +6,6 @@
 
 **Fix.** The recipe leaves those checks for a fourth pass.
 
-**Test.** Its case in `tests/bugs/backups_cases.py` follows the recipe.
+**Test.** Its case in `tests/bugs/history/backups_cases.py` follows the recipe.
 
 **Cost.** One more pass.

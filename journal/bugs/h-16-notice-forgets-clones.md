@@ -8,6 +8,6 @@
 
 **Fix.** A restored table keeps its former families.
 
-**Tests.** The cases of H-16 in `tests/bugs/cases.txt`.
+**Tests.** The cases of H-16 in `tests/bugs`.
 
 **Cost.** None.

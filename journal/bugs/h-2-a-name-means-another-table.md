@@ -8,6 +8,6 @@
 
 **Fix.** `silt_core::past::Past` has the one rule: the table that had the name, or else the table that has it today. Going by id first was the other choice, but then a bad swap, which is the usual reason to restore, could not be undone. A view that has followed its table to a name which another had is refused, since either reading would surprise. So is a restore whose search path finds another schema's table in the past.
 
-**Tests.** The cases of H-2 in `tests/bugs/cases.txt`.
+**Tests.** The cases of H-2 in `tests/bugs`.
 
 **Cost.** None. A query of the past now finds a renamed table by its new name too.

@@ -8,6 +8,6 @@
 
 **Fix.** Going back is treated as an `ALTER TABLE`, by the code that keeps views right under real ones. The view is rewritten if a name or a place would change, and refused if it uses a column that was absent or of another kind. Filling a later column with nulls was rejected, because `WHERE hidden IS NOT TRUE` would then show everything.
 
-**Tests.** The cases of H-6 in `tests/bugs/cases.txt`.
+**Tests.** The cases of H-6 in `tests/bugs`.
 
 **Cost.** A view with `SELECT *` that was made after a column was added is refused before that time; it used to lack the column. Each query of the past parses the views whose tables have other columns.

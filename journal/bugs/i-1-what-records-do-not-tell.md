@@ -14,7 +14,7 @@ PostgreSQL gave them, a generated column became null, and intervals were rough.
 - An update that has its old row, as from MySQL or under `REPLICA IDENTITY FULL`, shows an older row's true value. If the table has another, `error` says so until a snapshot. About 30 rows are looked up, among the first 10,000 changes after a new column or a start.
 
 **Open.** In each of these pairs the two histories give the same records and leave other rows, so no reader of the topic can be right for both.
-`tests/bugs/topic_twins.py` shows that for all five with a real Debezium, [as for Y-53](y-53-what-a-topic-cannot-show.md).
+`tests/bugs/kafka/topic_twins.py` shows that for all five with a real Debezium, [as for Y-53](y-53-what-a-topic-cannot-show.md).
 
 | one history | the other |
 |---|---|
@@ -27,4 +27,4 @@ PostgreSQL gave them, a generated column became null, and intervals were rough.
 Debezium 3.8 was seen to give `serial` and `NOT NULL DEFAULT 0` the same schema, likewise `DEFAULT random()` and `DEFAULT 0`, no default for `60*60`, and the zero of its type for a function. The right-hand
 histories are everyday ones, so a stop, a warning or a null there would break what works. A direct source has none of these faults.
 
-**Tests.** The cases of those ids in `tests/bugs/cases.txt`, and `older_rows_get_what_the_records_tell_and_the_rest_is_reported`.
+**Tests.** The cases of those ids in `tests/bugs`, and `older_rows_get_what_the_records_tell_and_the_rest_is_reported`.

@@ -8,6 +8,6 @@
 
 **Fix.** A new disk claims another address's name only after the check. The check needs the store and a leader, so it waits 30 s at most, and 2 s if the old node does not answer.
 
-**Tests.** The cases of I-10 in `tests/bugs/cases.txt`.
+**Tests.** The cases of I-10 in `tests/bugs`.
 
 **Cost.** Those seconds, when a log node is replaced while the store or the leader is away.

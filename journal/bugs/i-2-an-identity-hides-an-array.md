@@ -6,6 +6,6 @@ Found by a review of sources, by a model, and shown by an independent test. `UPD
 
 **Fix.** A null is believed only if the old row has that column's value, or the stored one is small.
 
-**Test.** The cases of I-2 in `tests/bugs/cases.txt`.
+**Test.** The cases of I-2 in `tests/bugs`.
 
 **Cost.** An update with a null array reads the stored row even with `FULL`.

@@ -6,6 +6,6 @@ Found by a review of sources, by a model, and shown by an independent test. With
 
 **Fix.** A `TRUNCATE` has its place in the merge, and needs a copy only if it arrives late. Defaults go by positions too.
 
-**Test.** The cases of I-5 in `tests/bugs/cases.txt`.
+**Test.** The cases of I-5 in `tests/bugs`.
 
 **Cost.** Such a copy reads the whole topic, since no clock can be trusted to find its start.

@@ -6,6 +6,6 @@ Found by a review of sources, by a model, and shown by an independent test. An u
 
 **Fix.** That guess is gone. Changes are ordered by their commits.
 
-**Test.** The cases of I-8 in `tests/bugs/cases.txt`.
+**Test.** The cases of I-8 in `tests/bugs`.
 
 **Cost.** None.

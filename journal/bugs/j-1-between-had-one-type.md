@@ -6,6 +6,6 @@
 
 **Fix.** `BETWEEN` becomes two comparisons before anything is typed, as in PostgreSQL. A subject that is volatile or over 2 kB long is not copied; its quoted ends and parameters are typed by it alone, but its typed ends still share one type.
 
-**Test.** Its cases in `tests/bugs/drivers_cases.py`. `mixed_operands.py` compares random ranges as literals, as parameters, and as parameters that are described first.
+**Test.** Its cases in `tests/bugs/protocol/drivers_cases.py`. `mixed_operands.py` compares random ranges as literals, as parameters, and as parameters that are described first.
 
 **Cost.** None that is known.

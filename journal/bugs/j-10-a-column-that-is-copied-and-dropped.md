@@ -6,6 +6,6 @@
 
 **Fix.** It gets `40001` if, since the transaction first wrote the table, that has gained a column and lost one in at least two `ALTER`s. [A-786 and A-787](a-786-writes-across-a-columns-move.md) changed which writes that applies to. A lone statement other than `COPY FROM STDIN` starts over, and a mirror is exempt.
 
-**Test.** Its cases in `tests/bugs/straddlers.py`.
+**Test.** Its cases in `tests/bugs/writes/straddlers.py`.
 
 **Cost.** Nothing records what the writes between the two were, or which `ALTER` came first. So a transaction that spans an unrelated `ADD` and `DROP` can fail too.

@@ -6,6 +6,6 @@
 
 **Fix.** A sequence counts too, for materialized views as well. The commit relies on the definition of its table.
 
-**Test.** Its cases in `tests/bugs/straddlers.py`.
+**Test.** Its cases in `tests/bugs/writes/straddlers.py`.
 
 **Cost.** None.

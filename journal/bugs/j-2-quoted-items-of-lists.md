@@ -9,6 +9,6 @@ a float, an instant or a `CHAR`. An array whose elements are not plainly of one 
 
 Taking every list apart in the syntax tree, as `BETWEEN` is, was rejected: it would change the plans of all lists, to mend a few.
 
-**Test.** Its cases in `tests/bugs/drivers_cases.py`. `mixed_operands.py` compares random lists and comparisons with PostgreSQL, as literals, as parameters, and as parameters that are described first.
+**Test.** Its cases in `tests/bugs/protocol/drivers_cases.py`. `mixed_operands.py` compares random lists and comparisons with PostgreSQL, as literals, as parameters, and as parameters that are described first.
 
 **Cost.** A scan does not prune by an `ARRAY[…]` of computed or unlike elements. It left [J-2b](j-2b-a-volatile-subject.md).

@@ -6,6 +6,6 @@
 
 **Fix.** It stays where equal keys can be spelled differently, and does not count as moving the row.
 
-**Test.** Its cases in `tests/bugs/drivers_cases.py`.
+**Test.** Its cases in `tests/bugs/protocol/drivers_cases.py`.
 
 **Cost.** None that is known.

@@ -7,6 +7,6 @@
 **Fix.** A column of numbers or of a bounded `VARCHAR` keeps its default's SQL too, since data version 17, and a change of type reads that again. A dump shows a decimal's default as it was written.
 Keeping it as an expression was rejected, since each write would then evaluate it, and Kafka sources refuse such defaults.
 
-**Test.** Its case, and those in `tests/bugs/column_defaults.py`.
+**Test.** Its case, and those in `tests/bugs/sequences/column_defaults.py`.
 
 **Cost.** A few bytes for each such default. One from before the upgrade has no SQL, and is converted as before until it is set again.

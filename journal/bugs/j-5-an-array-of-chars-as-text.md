@@ -6,6 +6,6 @@
 
 **Fix.** The elements are padded first.
 
-**Test.** Its case, in `tests/bugs/drivers_cases.py`.
+**Test.** Its case, in `tests/bugs/protocol/drivers_cases.py`.
 
 **Cost.** None.

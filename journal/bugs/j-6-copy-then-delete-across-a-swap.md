@@ -6,6 +6,6 @@
 
 **Fix.** It also remembers the tables that its statements read. If such a name then means another table or other columns, a write or DDL under it gets `40001`. A second read does not, so a long job outlasts the reload of a table that it only joins.
 
-**Test.** Its case in `tests/bugs/answers_and_files.py`.
+**Test.** Its case in `tests/bugs/files/answers_and_files.py`.
 
 **Cost.** A copy of the names of the columns of each table that a writing statement reads. It was not measured.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a clone gets `40001` if its table has been written since that snapshot.
 
-**Test.** Its cases in `tests/bugs/swapped_clones.py`.
+**Test.** Its cases in `tests/bugs/history/swapped_clones.py`.
 
 **Cost.** Inside such a transaction, a busy table can be cloned only `AS OF` a snapshot.

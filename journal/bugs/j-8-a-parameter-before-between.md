@@ -6,6 +6,6 @@
 
 **Fix.** A fraction takes that type if it is `REAL`, and a range of a parameter with such a space is two comparisons.
 
-**Test.** Its cases in `tests/bugs/lists_and_dumps.py`.
+**Test.** Its cases in `tests/bugs/dumps/lists_and_dumps.py`.
 
 **Cost.** A query with such a fraction is described before it is planned.

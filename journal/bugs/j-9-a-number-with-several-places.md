@@ -7,6 +7,6 @@
 **Fix.** If its first place is a comparison, the query is described with a separate parameter in each place. If those get different kinds of number, it is given the first.
 One whose first place is no comparison is left as it was, since the types that are inferred there are less sure.
 
-**Test.** Its cases in `tests/bugs/straddlers.py`.
+**Test.** Its cases in `tests/bugs/writes/straddlers.py`.
 
 **Cost.** A query is planned once more if it repeats an untyped number that is not an integer of at most 24 bits.

@@ -5,6 +5,6 @@
 
 **The cause.** Most are missing from the parser. Each is an error, and none a wrong answer.
 
-**The fix, in part.** [`rare_clauses.rs`](../../crates/query/src/planner/tree/rare_clauses.rs) finds the subqueries among the tokens, flattens the grouping sets, and puts an `OFFSET` before its `FETCH`. No fix has been tried for the rest.
+**The fix, in part.** [`rare_clauses.rs`](../../crates/syntax/src/tree/rare_clauses.rs) finds the subqueries among the tokens, flattens the grouping sets, and puts an `OFFSET` before its `FETCH`. No fix has been tried for the rest.
 
 **The tests.** `corpora.rare_subqueries_and_clauses_are_answered`, `fetch_may_come_before_a_computed_offset`, and `more_rare_syntax_is_answered`, which is expected to fail.

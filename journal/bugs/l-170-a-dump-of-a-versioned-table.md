@@ -6,7 +6,7 @@
 
 **Fix.** A table with a version lists its key as the option `primary_key`, which `CREATE TABLE` takes. The later `ADD CONSTRAINT` of the same key only names it. Names in options are quoted, and so is that default.
 
-**Test.** Three cases in `tests/bugs/dumps.py`.
+**Test.** Three cases in `tests/bugs/dumps/dumps.py`.
 
 **Cost.** One more option. A dump that an earlier build made of such a table must still be edited.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A table that is spelled in both ways gets an alias, as namesakes do.
 
-**Test.** A case in `tests/bugs/dumps.py`.
+**Test.** A case in `tests/bugs/dumps/dumps.py`.
 
 **Cost.** None is known.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It is read by the parser of stored text, as it is when the view is planned.
 
-**Test.** Two cases in `tests/bugs/dumps.py`.
+**Test.** Two cases in `tests/bugs/dumps/dumps.py`.
 
 **Cost.** None. Check such views in dumps that an earlier build made.
 

@@ -7,6 +7,6 @@ A tester of clients saw `0A000` for `::"int4"`, and for `::"pg_catalog"."_int4"`
 
 **Fix.** A wildcard before a cast is enclosed before it is parsed. The quoted names of the usual types, and those of their arrays, are respelled.
 
-**Test.** Two cases in `tests/bugs/generated_sql.py`, and a restore of whole rows in `restores.py`.
+**Test.** Two cases in `tests/bugs/sql/generated_sql.py`, and a restore of whole rows in `restores.py`.
 
 **Cost.** One more pass over a statement's tokens. A cast to a table's own row type is still refused.

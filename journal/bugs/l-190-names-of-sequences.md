@@ -8,6 +8,6 @@ An independent tester of clients found that PostgreSQL's dump fails likewise if 
 **Fix.** A column may store its sequence's name, since data version 17. `OWNED BY` and an identity's `SEQUENCE NAME` give it. The latter had been ignored, so the dump's `setval` failed and the numbering began again.
 A statement that makes, alters or renames a table gives a number to a name that is taken, as PostgreSQL does. The usual name is still derived, so that it follows a rename as documented.
 
-**Test.** The two cases, and those in `tests/bugs/column_defaults.py`.
+**Test.** The two cases, and those in `tests/bugs/sequences/column_defaults.py`.
 
 **Cost.** DDL on a table with a sequence looks through its schema's tables. Names that clashed before the upgrade, or by two transactions at once, stay so until either table is next altered.

@@ -1,4 +1,4 @@
-# L-196: Three kinds of views cannot be restored or replaced (open)
+# L-196: Three kinds of views cannot be restored or replaced
 
 **How they showed.** An independent tester of the fixes of L-172, L-177 and L-191 found them. Each reports an error.
 
@@ -14,6 +14,7 @@ A restore into PostgreSQL still failed for a `name`, a `regclass` or its like, o
 Silt does not follow collations. So a view whose text may have such an item is now shown with the selected columns in its `GROUP BY`. It then needs no key, and gets no placeholder.
 The cost is that its definition is not shown as it was written.
 
-**What is left.** PostgreSQL cannot group by a `JSON`, so a view that selects one through its key keeps the placeholder. So does one with a constant key of grouping sets, or with [a form that only the planner can complete](a-780-an-alias-that-looks-like-a-type.md). The third needs a catalog whose views may depend on each other in a circle.
+**The rest.** That left a `JSON`, and [the forms that only the planner could complete](a-780-an-alias-that-looks-like-a-type.md). [Views that need no key](../views-that-need-no-key.md) closed the first kind for all.
+The third needs a catalog whose views may depend on each other in a circle, and is a documented refusal.
 
-**Test.** A case for each. Those of what is left are expected to fail.
+**Test.** A case for each, and `tests/bugs/dumps/generated_views.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** `Bucketing::of` lists each pairing of clocks. A local function of a UTC bin is known only to have one value in each bin, so a rollup answers it only if its buckets divide those bins.
 
-**Test.** Its cases in `tests/bugs/views_cases.py`. `random_rollups.py` compares random nests in six zones with PostgreSQL, during writes and kills.
+**Test.** Its cases in `tests/bugs/rollups/views_cases.py`. `random_rollups.py` compares random nests in six zones with PostgreSQL, during writes and kills.
 
 **Cost.** Such a query scans if the bins are finer than the rollup's buckets, in UTC too.

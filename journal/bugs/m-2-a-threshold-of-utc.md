@@ -6,6 +6,6 @@
 
 **Fix.** It is asked, as for every other condition.
 
-**Test.** Its cases in `tests/bugs/views_cases.py`.
+**Test.** Its cases in `tests/bugs/rollups/views_cases.py`.
 
 **Cost.** That query scans.

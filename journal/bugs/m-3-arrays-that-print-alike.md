@@ -6,6 +6,6 @@
 
 **Fix.** Each literal goes into the fingerprint by its type and its bytes in Arrow's row format.
 
-**Test.** Its cases in `tests/bugs/dashboards_cases.py`.
+**Test.** Its cases in `tests/bugs/rollups/dashboards_cases.py`.
 
 **Cost.** Every fingerprint changes, so saved rollups are built again once. That also discards any that were wrong.

@@ -6,6 +6,6 @@
 
 **Fix.** A statement remembers the rollups that have failed it, and scans at once where it would need one again.
 
-**Test.** Its cases in `tests/bugs/dashboards_cases.py`.
+**Test.** Its cases in `tests/bugs/rollups/dashboards_cases.py`.
 
 **Cost.** None that is known.

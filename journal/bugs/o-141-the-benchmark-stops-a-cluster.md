@@ -7,7 +7,7 @@ Every node had then been stopped. `ca3d9625` stops them too.
 
 **Fix.** It first asks `silt status`, and does not stop a cluster at the end if one of its nodes was up. A run that is not refused still kills or restarts nodes, if that is what it measures.
 
-**Test.** A case in `tests/bugs/folders.py`.
+**Test.** A case in `tests/bugs/files/folders.py`.
 
 **Cost.** None. A cluster that was running is also left running after a run that succeeds.
 

@@ -8,7 +8,7 @@ Without the cancel, or before that fix, the load got `55000`. `ca3d9625` takes a
 
 **Fix.** The clean-up releases a claim only if it made that claim, or if a request of its own has failed and so may have left it.
 
-**Test.** A case in `tests/bugs/folders.py`.
+**Test.** A case in `tests/bugs/files/folders.py`.
 
 **Cost.** None is known.
 

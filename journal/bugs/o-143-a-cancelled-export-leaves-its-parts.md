@@ -7,6 +7,6 @@ The statement got `57014`, and all its parts stayed. They are a complete export,
 
 **Fix.** The parts are deleted even then. That no longer brings O-140 back: each part's name now has its number and says whether it is the last, and a load refuses an export that lacks any.
 
-**Test.** A case in `tests/bugs/folders.py`.
+**Test.** A case in `tests/bugs/files/folders.py`.
 
 **Cost.** None.

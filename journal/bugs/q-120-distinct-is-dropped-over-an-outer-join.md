@@ -6,7 +6,7 @@
 
 **Fix.** They are cleared again from the inputs of each node that the rule is given. So they are for the rule that drops repeated keys, which also builds groups.
 
-**Test.** A case in `tests/bugs/generated_sql.py`. Its first form had a key that could be null, and an independent tester showed that it held without the fix.
+**Test.** A case in `tests/bugs/sql/generated_sql.py`. Its first form had a key that could be null, and an independent tester showed that it held without the fix.
 
 **Cost.** Such a `DISTINCT` is computed even where it was not needed.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The guard of [F-165](f-165-two-windows-became-one.md) compares calls as that rule does. Dropping a repeated key was tried first, and cured only the case that had been reported.
 
-**Test.** Its case in `tests/bugs/generated_sql.py`.
+**Test.** Its case in `tests/bugs/sql/generated_sql.py`.
 
 **Cost.** Such a query shares no subexpressions.

@@ -6,7 +6,7 @@
 
 **Fix.** Such a position becomes the item's column, as a written name already did.
 
-**Test.** A case in `tests/bugs/generated_sql.py`.
+**Test.** A case in `tests/bugs/sql/generated_sql.py`.
 
 **Cost.** One more form of Q-125.
 

@@ -6,4 +6,4 @@
 
 **Fix.** Two keys that differ only in a cast to the same type, between numbers, or to a wider time are [refused](../../crates/query/src/planner/workarounds/lookalike_keys.rs) with `0A000`. The check has the types, so the usual `ROLLUP (at::date, at)` stays.
 
-**Test.** A case in `tests/bugs/generated_sql.py`.
+**Test.** A case in `tests/bugs/sql/generated_sql.py`.

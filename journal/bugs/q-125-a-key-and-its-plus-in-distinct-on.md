@@ -6,6 +6,6 @@
 
 **Fix.** That comparison ignores plus signs.
 
-**Test.** In `tests/bugs/generated_sql.py`.
+**Test.** In `tests/bugs/sql/generated_sql.py`.
 
 **Cost.** `DISTINCT ON (k, j) … ORDER BY k, +k, j` is answered, where PostgreSQL refuses it.

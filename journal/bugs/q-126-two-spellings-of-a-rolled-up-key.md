@@ -7,4 +7,4 @@
 
 **Fix.** Items that differ only in parentheses are marked as two keys, as equal items already were. Keys that differ only in a plus sign are refused with `0A000`.
 
-**Tests.** In `tests/bugs/generated_sql.py`.
+**Tests.** In `tests/bugs/sql/generated_sql.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** Under any time limit the runs are carried out one at a time. To lengthen the limit instead would have let one slow run pass a role's limit.
 
-**Test.** Its cases in `tests/bugs/recovery_cases.py`.
+**Test.** Its cases in `tests/bugs/writes/recovery_cases.py`.
 
 **Cost.** Batches are slower under a time limit. Their rows are still read ahead.

@@ -11,6 +11,6 @@ A mark that follows a gap, as after unwitnessed marks, is renewed before a witne
 S3 has no put that depends on another object, which would close the gap itself. To demand the last manifest was rejected, since one lost manifest would then stop a sound store.
 A chain of nonces was too: its reads can reach different stores. So an endpoint that moves, moves back and moves again, each time inside that gap and at two successive records, can still make a copy pass.
 
-**Test.** `an_old_copy_never_passes_for_the_store_whenever_the_endpoints_move` in the simulation moves the endpoints after each request in turn. `tests/bugs/fence_cases.py` has the real processes.
+**Test.** `an_old_copy_never_passes_for_the_store_whenever_the_endpoints_move` in the simulation moves the endpoints after each request in turn. `tests/bugs/store/fence_cases.py` has the real processes.
 
 **Cost.** One more put after a gap in the line. A store that has lost one of its last two records, and also has a much older one left behind, is now taken for an old copy.

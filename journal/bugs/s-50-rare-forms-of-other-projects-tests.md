@@ -23,7 +23,7 @@ PostgreSQL's (S-50), and some syntax that failed (S-51). `DISTINCT ON (x, x)` ga
 
 `ILIKE` of `ς` and `trim(LEADING FROM s)` had been listed too, but were right already.
 
-**Tests.** The cases in `tests/bugs/peers.py`.
+**Tests.** The cases in `tests/bugs/sql/peers.py`.
 
 **Cost.** An ordered sum of floats holds its values in memory. Two silent differences are now refused with `0A000`: the name of a built-in function or operator that Silt lacks, and a field of a row value
 in a query whose rows hold `JSON`. Three forms that failed still do, but with `0A000`: a frame that ends before it starts, `ORDER BY unnest(…)`, and an aggregate in a row before `IN (SELECT …)`.

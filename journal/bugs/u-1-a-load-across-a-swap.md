@@ -6,6 +6,6 @@
 
 **Fix.** A transaction remembers what each name meant when it first wrote under it. A later statement that finds another table or column there fails with `40001`, unless the transaction's own DDL put it there.
 
-**Test.** Its cases in `tests/bugs/loads_cases.py`. `swapped_names.py` has other statements, columns and savepoints.
+**Test.** Its cases in `tests/bugs/files/loads_cases.py`. `swapped_names.py` has other statements, columns and savepoints.
 
 **Cost.** A look-up in a small map for each statement.

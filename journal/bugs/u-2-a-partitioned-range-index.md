@@ -6,6 +6,6 @@
 
 **Fix.** It is refused, unless the columns are listed without it. The files do not say which row had which id, so no reader can be right.
 
-**Test.** Its cases in `tests/bugs/loads_cases.py`.
+**Test.** Its cases in `tests/bugs/files/loads_cases.py`.
 
 **Cost.** Such files must be written with `index=True`.

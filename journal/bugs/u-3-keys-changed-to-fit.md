@@ -6,6 +6,6 @@
 
 **Fix.** The parser of times itself says which part it drops. Wide decimals and durations are checked before they are converted. Leap seconds, and the spaces that a `VARCHAR(n)` cuts, were found by reading and are refused too.
 
-**Test.** Its cases in `tests/bugs/loads_cases.py`. `exact.rs` has a table of further values.
+**Test.** Its cases in `tests/bugs/files/loads_cases.py`. `exact.rs` has a table of further values.
 
 **Cost.** A key or version that is a time is parsed once more. That was not timed.

@@ -6,6 +6,6 @@
 
 **Fix.** Any such column is `TEXT`, with a note.
 
-**Test.** Its cases in `tests/bugs/loads_cases.py`.
+**Test.** Its cases in `tests/bugs/files/loads_cases.py`.
 
 **Cost.** Whoever wants them rounded must make the table.

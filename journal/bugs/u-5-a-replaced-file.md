@@ -6,6 +6,6 @@
 
 **Fix.** After each read the inode and the time of modification are compared too. To hold every file open would run out of descriptors.
 
-**Test.** Its cases in `tests/bugs/loads_cases.py`.
+**Test.** Its cases in `tests/bugs/files/loads_cases.py`.
 
 **Cost.** A file that is only touched fails its load.

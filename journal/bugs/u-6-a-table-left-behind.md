@@ -6,6 +6,6 @@
 
 **Fix.** The command drops the table that it made, if that is still empty. A killed command cannot, so a `--key` that an existing table lacks is now an error.
 
-**Test.** Its cases in `tests/bugs/loads_cases.py`.
+**Test.** Its cases in `tests/bugs/files/loads_cases.py`.
 
 **Cost.** One more query for `--create`.

@@ -6,6 +6,6 @@
 
 **Fix.** JSON is too.
 
-**Test.** Its cases in `tests/bugs/loads_cases.py`.
+**Test.** Its cases in `tests/bugs/files/loads_cases.py`.
 
 **Cost.** One small read for each large object.

@@ -6,6 +6,6 @@
 
 **Fix.** A load takes either, and an export writes DuckDB's. Base files are unchanged.
 
-**Test.** Its cases in `tests/bugs/loads_cases.py`.
+**Test.** Its cases in `tests/bugs/files/loads_cases.py`.
 
 **Cost.** A pass over each column of dates or timestamps. That was not timed.

@@ -7,7 +7,7 @@
 **Fix.** A statement remembers a hash of the names and types that the client was last told, by either kind of `Describe`. A portal that is run without a new description must match it, or gets `0A000`, as in PostgreSQL.
 The error names PostgreSQL's routine, by which JDBC and asyncpg know to prepare the statement again.
 
-**Test.** Two cases in `tests/bugs/portals.py`.
+**Test.** Two cases in `tests/bugs/protocol/portals.py`.
 
 **Cost.** A client that keeps a description now gets that error after a column is renamed, as it does from PostgreSQL. Lengths and scales are not compared, since no value is decoded by them.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The query of a named portal starts at `Bind`, and that of the unnamed one before another portal is run. `Execute` is refused in a failed block, and a `FETCH` runs once.
 
-**Test.** Two cases in `tests/bugs/portals.py`.
+**Test.** Two cases in `tests/bugs/protocol/portals.py`.
 
 **Cost.** A named portal holds its snapshot and its query from `Bind`. A second `Execute` of a `FETCH` gets `55000`, where PostgreSQL sends no rows.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It is shown as PostgreSQL shows it: as it was given, or as `<+05>-05` for a number. Both are read back as the same zone. Fractions of hours, intervals and other POSIX offsets are read too.
 
-**Test.** Three cases in `tests/bugs/portals.py`.
+**Test.** Three cases in `tests/bugs/protocol/portals.py`.
 
 **Cost.** `SHOW TimeZone` gives another text for an offset.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Both read what PostgreSQL does, but for an escape that spells a character by its number, which is still refused.
 
-**Test.** Three cases in `tests/bugs/portals.py`.
+**Test.** Three cases in `tests/bugs/protocol/portals.py`.
 
 **Cost.** A feed that named its source as `$$db$$` now has the source `db`, which begins without a sequence number. It must name `'$$db$$'` to go on with the old one.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Such a parameter is a text beside `||`, and a UUID beside a text is cast to one.
 
-**Test.** Two cases in `tests/bugs/generated_sql.py`.
+**Test.** Two cases in `tests/bugs/sql/generated_sql.py`.
 
 **Cost.** `doc || ?` of a `JSONB` and a declared text now joins texts, as in PostgreSQL, where it merged objects. Write `?::jsonb`. It [still merges them](s-164-appended-bytes.md) as the whole value of a `JSONB` column in `SET` or `VALUES`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It is taken off first. Arrays are [still refused](l-183-more-forms-of-dumps-and-drivers.md) in asyncpg's spelling.
 
-**Test.** A case in `tests/bugs/generated_sql.py`.
+**Test.** A case in `tests/bugs/sql/generated_sql.py`.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** That is watched too.
 
-**Test.** A case in `tests/bugs/generated_sql.py`.
+**Test.** A case in `tests/bugs/sql/generated_sql.py`.
 
 **Cost.** None is known.
 

@@ -7,7 +7,7 @@
 **Fix.** A load looks for the claim in each folder in which it has listed an export's parts, and fails with `55000` if one is there. It then lists again, and fails with `40001` if such an export has gained a part,
 because the export may have ended between the listing and that look. A part that is named by itself is still loaded.
 
-**Test.** Three cases in `tests/bugs/folders.py`.
+**Test.** Three cases in `tests/bugs/files/folders.py`.
 
 **Cost.** A load of exported parts makes one more listing, and one more request for each folder. A complete export can leave its claim behind, if the delete fails or a repeated put arrives late.
 It is then refused until the claim is deleted by hand, as the error's hint says.

@@ -6,7 +6,7 @@
 
 **Fix.** `COPY` and `silt load` remember the slash, and then pass over that object. Without the slash, the location still means both.
 
-**Test.** A case in `tests/bugs/folders.py`.
+**Test.** A case in `tests/bugs/files/folders.py`.
 
 **Cost.** An object's name with a slash after it no longer finds that object.
 

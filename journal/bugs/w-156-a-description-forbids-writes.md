@@ -6,7 +6,7 @@
 
 **Fix.** The block notes that its snapshot has served only for descriptions, and a write then lets it go.
 
-**Test.** A case in `tests/bugs/portals.py`.
+**Test.** A case in `tests/bugs/protocol/portals.py`.
 
 **Cost.** The writes read the rows that there were at the first of them, and not at the description. Describing a query after a write is still refused, as running it is.
 

@@ -8,4 +8,4 @@ but psycopg gives the string `(1,"a b")` where it would give a tuple.
 **Fix.** A result's rows are described as `record`, and have its binary form, with the type of each field. A table's whole row has a type of its own in PostgreSQL, which psycopg leaves as a string. The plan cannot tell the two apart, so rows stay `text` in a
 query that writes no `ROW`.
 
-**Test.** A case in `tests/bugs/portals.py`, in text and in binary.
+**Test.** A case in `tests/bugs/protocol/portals.py`, in text and in binary.

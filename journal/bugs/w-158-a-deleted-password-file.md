@@ -6,7 +6,7 @@
 
 **Fix.** An absent file stops the node only if `silt` has no password. A file that is empty or cannot be read still stops it at once.
 
-**Test.** A case in `tests/bugs/folders.py`.
+**Test.** A case in `tests/bugs/files/folders.py`.
 
 **Cost.** A node reports a mistaken path only once it has reached the log, and not at all if `silt` has a password.
 

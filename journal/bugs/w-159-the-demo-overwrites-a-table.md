@@ -7,7 +7,7 @@ Its fixer then found that `silt bench --connect` replaced them too.
 
 **Fix.** The demo refuses a folder that has a cluster, before it starts or stops anything. The first load also refuses a database that has `games`, `items`, `players` or `progress`. It does not look for the numbered tables, such as `t0003`.
 
-**Test.** Two cases in `tests/bugs/folders.py`.
+**Test.** Two cases in `tests/bugs/files/folders.py`.
 
 **Cost.** Those two refusals.
 

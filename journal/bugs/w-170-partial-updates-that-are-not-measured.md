@@ -7,7 +7,7 @@ It committed a row beyond `txn.max_row_bytes`. The same measure tells the log wh
 
 **Fix.** A write's basis remembers that it is one of hints, whatever its repair.
 
-**Test.** A case in `tests/bugs/repeatable.py`.
+**Test.** A case in `tests/bugs/writes/repeatable.py`.
 
 **Cost.** Such a row gets `54000` with `RETURNING` too.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It is a `NUMERIC` beside both, as in PostgreSQL.
 
-**Test.** A case in `tests/bugs/portals.py`.
+**Test.** A case in `tests/bugs/protocol/portals.py`.
 
 **Cost.** A stored view's column that divides such a sum by a plain `NULL` becomes a `NUMERIC`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It reads strings as the others do.
 
-**Test.** A case in `tests/bugs/portals.py`.
+**Test.** A case in `tests/bugs/protocol/portals.py`.
 
 **Cost.** None.
 

@@ -7,6 +7,6 @@ Since that fix, `shop.t.*` does the same.
 
 **What failed.** A check of each query refused valid writes, such as `MERGE INTO shop.t USING (SELECT * FROM t) s ON shop.t.k = s.k`, because the target has no schema in the queries of a write.
 
-**Fix.** [The check](../../crates/query/src/planner/checks/qualifiers.rs) now reads the client's whole statement, before a write becomes queries, and gives `42P01`. It costs each statement one more walk of its tree.
+**Fix.** [The check](../../crates/syntax/src/checks/qualifiers.rs) now reads the client's whole statement, before a write becomes queries, and gives `42P01`. It costs each statement one more walk of its tree.
 
-**Tests.** The cases, in `tests/bugs/dumps.py`.
+**Tests.** The cases, in `tests/bugs/dumps/dumps.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** The query still starts at `Bind`, so it has its snapshot. But the changes that it asks for stay with its cursor until its rows are first wanted. An earlier attempt, which let the query wait if its text named no table, was not kept.
 
-**Tests.** The cases, in `tests/bugs/portals.py`.
+**Tests.** The cases, in `tests/bugs/protocol/portals.py`.

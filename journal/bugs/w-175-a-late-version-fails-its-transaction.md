@@ -6,7 +6,7 @@
 
 **Fix.** A row that already outranked the change, and is still the same, is no conflict.
 
-**Test.** A case in `tests/bugs/repeatable.py`.
+**Test.** A case in `tests/bugs/writes/repeatable.py`.
 
 **Attack.** An independent tester ran several hundred random pairs of transactions on a log that forgets keys early, with versions, deletes, DDL and checkpoints, and compared each with both serial orders.
 No update was lost. A change that a delete outranks still got `40001`, which is [W-177](w-177-an-old-delete-fails-a-transaction.md).

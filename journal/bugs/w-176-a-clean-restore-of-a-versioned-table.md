@@ -7,4 +7,4 @@ A restore that goes on after errors still ends with the right table. One that st
 
 **Why it is open.** The statement cannot know that the table is about to be dropped, and to accept it but keep the key would be a wrong answer. No fix was tried.
 
-**Test.** A case in `tests/bugs/restores.py`, which is expected to fail.
+**Test.** A case in `tests/bugs/dumps/restores.py`, which is expected to fail.

@@ -7,6 +7,6 @@ while another wrote very many other keys. The commit got `40001`, which it did n
 
 **A fix that was undone.** Before it failed for such a key, the commit searched the log's entries for it, as it does for a large write. That was right, but could hold a table for minutes.
 
-**Test.** A case in `tests/bugs/repeatable.py`, which is expected to fail.
+**Test.** A case in `tests/bugs/writes/repeatable.py`, which is expected to fail.
 
 **Attack.** An independent tester ran 796 transactions beside old and new deletes, staged writes, truncations, DDL and checkpoints. Each committed or got `40001` as it should. With nodes killed and paused, none of 4,930 acknowledged transactions was lost. The searches add up, which is [W-181](w-181-a-search-for-each-statement.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A query with either word is described before a null of no type is bound to it. A written `NULL` means what it did.
 
-**Test.** A case in `tests/bugs/portals.py`.
+**Test.** A case in `tests/bugs/protocol/portals.py`.
 
 **Cost.** Such a statement is planned once more.

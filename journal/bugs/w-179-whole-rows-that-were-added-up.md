@@ -7,7 +7,7 @@ Each set every column, and had 7 MB in another of them. The commit got `54000`, 
 
 **Fix.** A merge that sets every column copies nothing, and is measured as an upsert is.
 
-**Test.** A case in `tests/bugs/repeatable.py`.
+**Test.** A case in `tests/bugs/writes/repeatable.py`.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It refuses a word that begins with `$` and is no string.
 
-**Test.** A case in `tests/bugs/portals.py`.
+**Test.** A case in `tests/bugs/protocol/portals.py`.
 
 **Cost.** That statement gets `42601`, as in PostgreSQL.
 

@@ -8,7 +8,7 @@ With live keys the same commit took 9 seconds. Before that fix it got `40001` at
 
 **Fix.** The fix of W-177 is undone, since a needless `40001` does less harm.
 
-**Test.** A case in `tests/bugs/repeatable.py`, which counts the searches.
+**Test.** A case in `tests/bugs/writes/repeatable.py`, which counts the searches.
 
 **Cost.** W-177 is open again.
 

@@ -7,4 +7,4 @@ The commit got `54000`, though the row never had more than 9 MB. So can upserts 
 
 **Why it is open.** It was found shortly before the release, and no fix has been tried. Nothing is written, and it takes values of megabytes.
 
-**Test.** A case in `tests/bugs/repeatable.py`, which is expected to fail.
+**Test.** A case in `tests/bugs/writes/repeatable.py`, which is expected to fail.

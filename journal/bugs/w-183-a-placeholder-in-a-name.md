@@ -6,4 +6,4 @@
 
 **Fix.** No name may begin with `$`, so it gets `42601`.
 
-**Test.** Its case, in `tests/bugs/portals.py`.
+**Test.** Its case, in `tests/bugs/protocol/portals.py`.

@@ -5,7 +5,7 @@ Silt gave each row as one value. So in a subquery, the name of such a column cou
 
 **Cause.** A whole row has no names of columns outside the query that reads its table, as in F-91.
 
-**Fix.** To list the columns, rows would need those names. So `unnest` of an array of rows [is refused](../../crates/query/src/planner/dialect/set_returning.rs) in `FROM`, with `0A000`. It still works in a select list.
+**Fix.** To list the columns, rows would need those names. So `unnest` of an array of rows [is refused](../../crates/syntax/src/dialect/set_returning.rs) in `FROM`, with `0A000`. It still works in a select list.
 
 **Cost.** `SELECT r FROM unnest(…) r` of such an array is refused too, though its answer was right. So is a new view with it, also from a dump.
 

@@ -12,4 +12,4 @@ one node. A limit of 2^63 rows would send them through one thread.
 **Cost.** Other conditions, and the key filters of joins, prune no scan under such a view. Other views are planned as before.
 With an unoptimised build on a busy machine, three alternating runs showed no cost at 1,000 rows or at 500,000. At the larger size, a count by key took 22 to 23 ms with the barrier and 19 to 40 ms without, and one by `note::int` 42 to 55 ms against 42 to 71 ms.
 
-**Tests.** `tests/bugs/barriers.py`, with seven ways to hide a row and about twenty ways to probe for it.
+**Tests.** `tests/bugs/security/barriers.py`, with seven ways to hide a row and about twenty ways to probe for it.

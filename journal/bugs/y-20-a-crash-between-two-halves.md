@@ -6,6 +6,6 @@ Found by a model, while it fixed Y-1 and C-4. The source stopped for a missing r
 
 **Fix.** A half that repeats follow is passed over, since both are still to come. Otherwise it waits until every partition is past it, or for ten minutes. The random test then showed that the other half may be in a partition that Silt has yet to hear of, so it counts them again first.
 
-**Test.** The cases of Y-20 in `tests/bugs/cases.txt`.
+**Test.** The cases of Y-20 in `tests/bugs`.
 
 **Cost.** A half whose other was filtered out holds up a quiet topic for that long.

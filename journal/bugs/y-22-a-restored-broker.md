@@ -6,6 +6,6 @@ Found by a model, while it fixed Y-1 and C-4. Its new records at old offsets wer
 
 **Fix.** Each position has a digest of its last record, which is read again at every connection.
 
-**Test.** The cases of Y-22 in `tests/bugs/cases.txt`.
+**Test.** The cases of Y-22 in `tests/bugs`.
 
 **Cost.** One fetch for each topic at each connection.

@@ -8,6 +8,6 @@
 
 **Fix.** The source [compares its rows](../comparing-a-mirror.md) with those of a server that has restarted or been replaced.
 
-**Test.** The cases of Y-40 in `tests/bugs/cases.txt`.
+**Test.** The cases of Y-40 in `tests/bugs`.
 
 **Cost.** Both sides read every table after each restart of the server.

@@ -1,6 +1,6 @@
 # Y-41: A new copy of a topic stops at a row that it lacks
 
-**Found by** the random test of Debezium, `tests/bugs/source_debezium_random.py`.
+**Found by** the random test of Debezium, `tests/bugs/kafka/source_debezium_random.py`.
 
 **How it showed.** `RECOPY TABLE` stopped the source: the table lacked a row that PostgreSQL had updated, and the update lacked its large values.
 With seed 1 that was 2 runs of 4 at first, and 4 of 18 later.
@@ -24,7 +24,7 @@ A first version let a copy end before those changes had returned, and with seed 
 | Write a lone create by the old key in its header | The old key's last large value may be among the buried changes. |
 | Write buried changes out of turn | After a restart, nothing would show that they had been written. |
 
-**Test.** The cases of Y-41 in `tests/bugs/cases.txt`. Four of them are exact, and one is the simulation.
+**Test.** The cases of Y-41 in `tests/bugs`. Four of them are exact, and one is the simulation.
 The random test then held in 10 runs of 10: three with seed 1, and one each with 23 and with 41 to 46.
 
 **Cost.** After a crash of Connect, up to 200,000 records of each partition are read twice. A half that is truly alone waits 2 s more.

@@ -9,6 +9,6 @@ In a simulation it also stopped topics of one partition, at a change of key.
 
 **Fix.** The position notes how far a partition has had holes. Past that, a tombstone does nothing, if the topic's records have positions.
 
-**Test.** The case of Y-50 in `tests/bugs/cases.txt`.
+**Test.** The case of Y-50 in `tests/bugs`.
 
 **Cost.** A tombstone that another program writes to such a topic no longer deletes a row.

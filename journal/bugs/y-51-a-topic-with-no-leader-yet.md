@@ -8,6 +8,6 @@
 
 **Fix.** It reads all that it needs from Kafka before it changes anything, and tries that again for 15 s, or 2 s if a topic is unknown. A failure to get in is reported at once.
 
-**Test.** The case of Y-51 in `tests/bugs/cases.txt`.
+**Test.** The case of Y-51 in `tests/bugs`.
 
 **Cost.** A misspelled topic is refused after 2 s, and a missing right after 15 s.

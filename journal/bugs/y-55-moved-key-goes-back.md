@@ -20,6 +20,6 @@ A first version still trusted the keys that are read back after a restart. An in
 **Cost.** If a partition is idle or new during such a repeat, the repeated stretch is read again for each 100,000 records, and the source's other tables wait. Those keys take up to 9 MB until the table's next new change.
 Where Kafka has already deleted records of that stretch, the partition's own mark still decides.
 
-**Tests.** The cases of Y-55 in `tests/bugs/cases.txt`.
+**Tests.** The cases of Y-55 in `tests/bugs`.
 
 A later test found two holes in this fix: [A-722](a-722-marks-of-several-runs.md) and [A-723](a-723-lost-changes-in-a-compacted-topic.md).

@@ -9,6 +9,6 @@
 **Fix.** The table is emptied only if the new try begins with one of the first rows of the old: in the first half of its partition, and the first 1,000.
 Otherwise the rows stay, and `error` counts those that the new try lacks.
 
-**Test.** The case of Y-57 in `tests/bugs/cases.txt`.
+**Test.** The case of Y-57 in `tests/bugs`.
 
 **What remains.** That is evidence and no proof. A new filter that keeps the first rows still makes the table lose the others.

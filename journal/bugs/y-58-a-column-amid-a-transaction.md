@@ -8,4 +8,4 @@
 
 **Fix.** The position in the log breaks ties. It costs one more stored number for each table.
 
-**Test.** The cases of Y-58 in `tests/bugs/cases.txt`.
+**Test.** The cases of Y-58 in `tests/bugs`.

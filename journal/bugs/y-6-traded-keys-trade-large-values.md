@@ -6,6 +6,6 @@ Found by an independent test of connectors, by a model. Connect crashed after a 
 
 **Fix.** Repeats are [dropped by their positions](../ordering-kafka.md).
 
-**Test.** The cases of Y-6 in `tests/bugs/cases.txt`.
+**Test.** The cases of Y-6 in `tests/bugs`.
 
 **Cost.** That of C-4.

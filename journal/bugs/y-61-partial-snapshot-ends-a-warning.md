@@ -11,4 +11,4 @@
 **Cost.** A scan of the table, and the warning outlasts its snapshot by seconds. Beyond 100,000 records, each record counts as a row, so a busy table's warning can still end early, though [Y-66](y-66-a-busy-table-ends-a-warning.md) narrows that.
 So can that of a table which had rows before its source, since no snapshot need bring those.
 
-**Tests.** The cases of Y-61 in `tests/bugs/cases.txt`.
+**Tests.** The cases of Y-61 in `tests/bugs`.

@@ -4,7 +4,7 @@
 
 **How it shows.** A table `(id, a, cents)` gets `DROP a` and `RENAME cents TO a`, with no change between. Older rows keep the old `a`, and there is no `error`.
 
-**Proof.** A plain `DROP cents` gives the same records, and there the old `a` is right. `tests/bugs/topic_twins.py` runs both through Debezium 3.8, and compares them.
+**Proof.** A plain `DROP cents` gives the same records, and there the old `a` is right. `tests/bugs/kafka/topic_twins.py` runs both through Debezium 3.8, and compares them.
 Moving the values would spoil every drop of a column whose neighbor has its type, and a warning would be false for each.
 
 **Fixed,** since the records show it:
@@ -12,4 +12,4 @@ Moving the values would spoil every drop of a column whose neighbor has its type
 - In MySQL, a name that moves to the very place of a column that has gone is doubted. A `MODIFY … AFTER` to there, together with that drop, is a false alarm.
 - An update that has its old row is compared with the table, within the [budget of I-1](i-1-what-records-do-not-tell.md). A column is doubted if its old value is found in a dropped one instead.
 
-**Tests.** The cases of Y-62 in `tests/bugs/cases.txt`.
+**Tests.** The cases of Y-62 in `tests/bugs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A filtered blocking snapshot gets the warning too, if the table has had no change since Debezium's last start. A whole one ends it.
 
-**Tests.** The cases of Y-63 in `tests/bugs/cases.txt`.
+**Tests.** The cases of Y-63 in `tests/bugs`.

@@ -20,4 +20,4 @@ The first transaction after a first snapshot sorts before it in the same way, if
 
 **Cost.** None that is known.
 
-**Tests.** The cases of Y-64 in `tests/bugs/cases.txt`.
+**Tests.** The cases of Y-64 in `tests/bugs`.

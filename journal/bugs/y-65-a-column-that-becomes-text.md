@@ -10,4 +10,4 @@
 
 **Cost.** Such a copy is slower by a cast of each value. The records do not have the time zone of the session that ran the DDL, so instants are in UTC. A column that a user has made `TEXT` keeps Debezium's spelling, since its stored rows and keys have that.
 
-**Tests.** The cases of Y-65 in `tests/bugs/cases.txt`.
+**Tests.** The cases of Y-65 in `tests/bugs`.

@@ -12,4 +12,4 @@
 Beyond 100,000 records since its beginning, each still counts as a row, so changes during it can stand in for the rows that a filter leaves out.
 A table that had rows before its source is not counted, since no snapshot need bring those. The manual says both.
 
-**Tests.** The cases of Y-66 in `tests/bugs/cases.txt`.
+**Tests.** The cases of Y-66 in `tests/bugs`.

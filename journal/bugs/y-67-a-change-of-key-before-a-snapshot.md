@@ -10,4 +10,4 @@
 
 **Cost.** A `DEFERRABLE` key is not noticed in those changes.
 
-**Tests.** The cases of Y-67 in `tests/bugs/cases.txt`.
+**Tests.** The cases of Y-67 in `tests/bugs`.

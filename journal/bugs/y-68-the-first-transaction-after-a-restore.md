@@ -10,4 +10,4 @@
 
 **Cost.** None that is known. The random test's records were not kept, so it is not proved that this was what it met.
 
-**Test.** The case of Y-68 in `tests/bugs/cases.txt`.
+**Test.** The case of Y-68 in `tests/bugs`.

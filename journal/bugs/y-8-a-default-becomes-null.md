@@ -6,6 +6,6 @@ Found by an independent test of connectors, by a model. 100 older rows lost thei
 
 **Fix.** Each column has its first record, however the table got it. If earlier records lacked it, their rows are then filled in.
 
-**Test.** The cases of Y-8 in `tests/bugs/cases.txt`.
+**Test.** The cases of Y-8 in `tests/bugs`.
 
 **Cost.** Those rows are written again, and show nulls until then.

@@ -10,4 +10,4 @@
 
 **Cost.** Snapshots of parts of a table add up only while Kafka keeps them.
 
-**Tests.** The case of Y-80 in `tests/bugs/topic_lateness.py`.
+**Tests.** The case of Y-80 in `tests/bugs/kafka/topic_lateness.py`.

@@ -10,4 +10,4 @@ By reading, `RESUME` then writes the change.
 **What was considered.** GTIDs do not tell, since a restored server uses them again. Connect's clock does, for a change that is sent only once: it was sent before the `TRUNCATE`.
 But a worker whose clock is behind would then drop the changes after a true restore in silence. The stop is the safe side, so it stays.
 
-**Tests.** The cases of Y-81 in `tests/bugs/topic_lateness.py`.
+**Tests.** The cases of Y-81 in `tests/bugs/kafka/topic_lateness.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** A session holds the record until its transaction ends or goes back to a savepoint. What was rolled back has the reason `undone`.
 
-**Test.** The cases in `tests/bugs/recorded_ddl.py`.
+**Test.** The cases in `tests/bugs/operations/recorded_ddl.py`.
 
 **Cost.** DDL is not listed while its transaction is open. All sessions together hold at most about `query_history.buffer_bytes` more.

@@ -37,7 +37,7 @@ from cuts.nemesis import Nemesis
 from cuts.recovery import check_at_rest, eventually, recover, sabotage
 from cuts.storage import ON_DEVICES
 from cuts.watched import Cluster
-from harness import happens
+from harness import happens, until
 from network import MEMORY_MIB, PATIENCE_S, Failed, ask
 
 HERE = Path(__file__).resolve().parent
@@ -98,6 +98,8 @@ def run(options):
     if workload.began_before_16:
         workload.start_newer_clients(options.history or options.default_history)
     time.sleep(0 if options.upgrade_from else 8)
+    if recorder:
+        until(lambda: any(cluster.dir.glob("record/*.jsonl")), PATIENCE_S, "the recorder to make its tables")
 
     names = options.faults or [name for name in Nemesis.USUAL if {"clock": cluster.skewed, "full_disk": cluster.in_memory}.get(name, True)]
     deadline, is_well = now() + options.seconds, True

@@ -1,4 +1,5 @@
-"""Tries what must be left of rows, in a backup, and what must not, after an erasure. Each trial has its own cluster. It needs root.
+"""Tries what must be left of rows, in a backup or the history of queries, and what must not, after an erasure.
+Each trial has its own cluster. It needs root.
 
     SILT=target/release/silt python tests/audit/remains.py [TRIAL…]
 """
@@ -9,12 +10,18 @@ import random
 import subprocess
 import tempfile
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import psycopg
 
 import cuts  # noqa: F401 (It puts tests/bugs on the path.)
 from cluster import create_bucket
 from harness import SILT, Cluster, happens, outcome, until
 from pairs import ROWS, Restored, expect, expect_factor, fill, rewrite, run_trials
+
+RECORDS = "SELECT query FROM silt.query_history WHERE reason = 'ddl' AND command = 'DROP TABLE'"
 
 
 def succeeds(*line, patience=180):
@@ -98,9 +105,54 @@ def an_erased_row_leaves_every_disk_through_crashes():
         expect(cluster.connect(), "SELECT (SELECT sum(k) FROM people), count(*) FROM t", [(2, ROWS)])
 
 
+def each_ddl_has_one_record_after_a_full_log_and_crashes():
+    settings = "query_history.retention=7d,log.budget_bytes=8MiB,log.retention_bytes=1MiB,log.segment_bytes=1MiB"
+    with ThreadPoolExecutor(32) as pool, Cluster("--store", "emulator", "--calm", "--query-nodes", 3, "--set", settings) as cluster:
+        cluster.connect().execute("".join(f"CREATE TABLE t{n} (k INT PRIMARY KEY, v BYTEA);" for n in range(32)))
+        cluster.connect().execute("".join(f"CREATE TABLE d{n} (k INT);" for n in range(480)))
+        cluster.store_faults(outage=True)
+
+        def fill_log(n):
+            with cluster.connect() as db:
+                for size in 1 << 15, 1 << 12, 1 << 9:
+                    insert = f"INSERT INTO t{n} VALUES (1, '{os.urandom(size).hex()}')"
+                    until(lambda insert=insert: outcome(db, insert) == "53000", 200, "the log to fill")
+
+        def drop(n):
+            with contextlib.suppress(psycopg.OperationalError), cluster.connect(n % 3) as db:
+                for table in range(n, 480, 24):
+                    if outcome(db, sql := f"DROP TABLE d{table}") == "DROP TABLE":
+                        acknowledged.append(sql)
+                    elif db.closed:
+                        return
+
+        acknowledged = []
+        list(pool.map(fill_log, range(32)))
+        clients = pool.map(drop, range(24))
+        until(lambda: len(acknowledged) > 60, what="DDL to be acknowledged")
+        cluster.kill(cluster.leader())
+        until(lambda: len(acknowledged) > 120, what="DDL to go on under another leader")
+        print(len(acknowledged), "acknowledged, and", len(outcome(cluster.connect(), RECORDS)), "in the table", flush=True)
+        cluster.kill(*cluster.nodes("query"))
+        list(clients)
+        cluster.store_faults()
+        cluster.up()
+        for _ in range(3):
+            time.sleep(random.uniform(0, 3))
+            cluster.kill(cluster.nodes("query")[0], cluster.leader())
+            cluster.up()
+
+        def wrong():
+            found = Counter(sql for [sql] in cluster.connect().execute(RECORDS))
+            return [(sql, found[sql]) for sql in acknowledged if found[sql] != 1]
+
+        assert happens(lambda: not wrong(), 120), f"of {len(acknowledged)}, these have not one record: {wrong()}"
+
+
 if __name__ == "__main__":
     run_trials(
         a_backup_in_a_failing_bucket_outlasts_interruptions,
         a_damaged_backup_is_refused_or_gives_the_right_rows,
         an_erased_row_leaves_every_disk_through_crashes,
+        each_ddl_has_one_record_after_a_full_log_and_crashes,
     )

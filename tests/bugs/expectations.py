@@ -1,10 +1,16 @@
 """Which cases there are, what is expected of each, and what its verdicts come to."""
 
+import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
+AREAS = sorted(path.parent.name for path in HERE.glob("*/cases.txt"))
+FOLDERS = [HERE / name for name in ["support", *AREAS]]
 TRIES = 3
+
+# The modules of all folders import each other by their bare names.
+sys.path[1:1] = map(str, FOLDERS)
 
 
 @dataclass
@@ -16,6 +22,7 @@ class Case:
     verdicts: list = field(default_factory=list)
     why: str = ""  # This and the output are of the last try.
     output: str = ""
+    area: str = ""
 
     def result(self):
         """`passed`, `failed` or `skipped`, or None if it has yet to be run, or must be run again.
@@ -52,4 +59,8 @@ def expectation(marks, name):
 
 def cases():
     marks = open_bugs()
-    return [Case(bug, name, traits, expectation(marks.get(bug), name)) for bug, name, *traits in rows("cases.txt")]
+    return [
+        Case(bug, name, traits, expectation(marks.get(bug), name), area=area)
+        for area in AREAS
+        for bug, name, *traits in rows(f"{area}/cases.txt")
+    ]

@@ -1,16 +1,16 @@
 """Runs the cases of the bugs that have been found. Those of the bugs in open.txt must fail, and all others must hold.
 
-    .venv/bin/python tests/bugs/run.py target/debug/silt [ID | CASE]…
+    .venv/bin/python tests/bugs/run.py target/debug/silt [AREA | ID | CASE]…
+    .venv/bin/python tests/bugs/run.py target/debug/silt --changed
 
 Each case has network, process and mount namespaces of its own, and a folder that is removed afterwards unless KEEP=1. So it
 takes no ports and leaves nothing behind. That needs root. Only the SQL cases of fixed bugs take turns in one such place, and
-share its servers: see shared_servers.py. `Case.result` in expectations.py says what fails the run.
+share its servers: see support/shared_servers.py. schedule.py says when each starts, and `Case.result` in expectations.py what fails the run.
 """
 
 import argparse
 import collections
 import functools
-import importlib
 import json
 import os
 import re
@@ -20,15 +20,20 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from expectations import HERE, cases, open_bugs
+import costs
+from changes import changed_since
+from expectations import FOLDERS, HERE, cases, open_bugs
+from schedule import Budget, Machine, available_gigabytes, idle_cores, plan
 
 LIMIT_S = 420
 MOST_GB = 60
 IDLE_CORES = 6
-MOST_SHARING = 12
+REPAYING = 25  # So many cases repay a head start.
 LINES_OF_FAILURES = 20
+REMOVER = ThreadPoolExecutor(4)  # A folder can take a second to remove, in which no case could start.
 # The shell is process 1 there: it reaps the nodes that are killed, and its end ends the rest. So does the end of this process.
 ISOLATED = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
 ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
@@ -52,39 +57,10 @@ def has(need):
             return False
 
 
-def idle_cores(seconds=2):
-    def idle_ticks():
-        lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-        return sum(int(words[4]) for words in lines if words[0] in {f"cpu{core}" for core in os.sched_getaffinity(0)})
-
-    before = idle_ticks()
-    time.sleep(seconds)
-    return (idle_ticks() - before) / os.sysconf("SC_CLK_TCK") / seconds
-
-
 def lacking(case):
     if "alone" in case.traits and idle_cores() < IDLE_CORES:
         return f"{IDLE_CORES} idle cores"
     return next((need for need in ["namespaces", *case.traits] if need in PROBES and not has(need)), None)
-
-
-def gigabytes(case):
-    return 5 if "large" in case.traits else 2
-
-
-def available_gigabytes():
-    return int(re.search(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())[1]) / 1e6
-
-
-@functools.cache
-def is_sql_case(name):
-    module, function = name.split(".")
-    return hasattr(getattr(importlib.import_module(module), function), "is_sql_case")
-
-
-def may_share(case):
-    """An open bug may harm the servers."""
-    return case.expected == "holds" and not case.traits and is_sql_case(case.name)
 
 
 def own_part(output, case):
@@ -93,19 +69,61 @@ def own_part(output, case):
     return re.split(r"(?m)^--- \w+\.\w+$", rest)[0] if heading else output
 
 
-class Attempt:
-    """One case, or several that share their servers."""
+def start(module, arguments, folder, environment):
+    """Calls the module's `main`, in namespaces."""
+    folder.chmod(0o755)  # PostgreSQL runs as another user.
+    line = [*ISOLATED, sys.executable, "-Buc", f"import {module}; {module}.main()", *arguments]
+    environment = environment | {"TMPDIR": str(folder), "PYTHONPATH": os.pathsep.join(map(str, FOLDERS))}
+    with open(folder / "output", "w") as output:
+        streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
+        return subprocess.Popen(line, cwd=folder, env=environment, start_new_session=True, **streams)
 
-    def __init__(self, cases):
-        self.cases, self.began, self.folder = cases, time.monotonic(), Path(tempfile.mkdtemp(prefix="silt-bugs-"))
-        self.folder.chmod(0o755)  # PostgreSQL runs as another user.
-        main = "harness" if len(cases) == 1 else "shared_servers"
-        line = [*ISOLATED, sys.executable, "-Buc", f"import {main}; {main}.main()", self.folder / "verdicts", *(it.name for it in cases)]
+
+def remove(folder):
+    # The nodes of a case that was killed may go on writing for a moment.
+    for _ in range(50):
+        shutil.rmtree(folder, ignore_errors=True)
+        if not folder.exists():
+            break
+        time.sleep(0.2)
+
+
+class HeadStart:
+    """What support/head_start.py makes, if there are enough cases to repay it."""
+
+    def __init__(self, chosen):
+        self.folder, self.process = Path(tempfile.mkdtemp(prefix="silt-bugs-")), None
+        if len(chosen) >= REPAYING and has("namespaces"):
+            parts = ["kafka"] * (sum(case.area == "kafka" for case in chosen) >= REPAYING)
+            self.process = start("head_start", parts, self.folder, dict(os.environ))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        if self.process:
+            if self.process.poll():
+                print("The cases lacked a head start:", *last_lines((self.folder / "output").read_text(), 5), sep="\n")
+            self.process.kill()
+            self.process.wait()
+        remove(self.folder)
+
+    def environment(self):
+        archive = self.folder / "kafka.jsa"
+        java = {"JAVA_TOOL_OPTIONS": f"-XX:SharedArchiveFile={archive}"} if archive.exists() else {}
+        return {"SILT_HEAD_START": str(self.folder), **java}
+
+
+class Attempt:
+    """A job while it runs."""
+
+    def __init__(self, job, environment):
+        self.job, self.cases, self.began, self.folder = job, job.cases, time.monotonic(), Path(tempfile.mkdtemp(prefix="silt-bugs-"))
+        main = "harness" if len(self.cases) == 1 else "shared_servers"
         # Many cases count objects, or copy a cluster that must be idle.
-        environment = {"SILT_NO_QUERY_HISTORY": "1", **os.environ, "TMPDIR": str(self.folder), "PYTHONPATH": str(HERE)}
-        with open(self.folder / "output", "w") as output:
-            streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
-            self.process = subprocess.Popen(line, cwd=self.folder, env=environment, start_new_session=True, **streams)
+        environment = {"SILT_NO_QUERY_HISTORY": "1", **environment, **os.environ}
+        self.process = start(main, [self.folder / "verdicts", *(it.name for it in self.cases)], self.folder, environment)
+        self.meter = costs.Meter(self.process.pid, self.folder)
 
     def seconds(self):
         return time.monotonic() - self.began
@@ -125,15 +143,18 @@ class Attempt:
         output = (self.folder / "output").read_text(errors="replace")
         kept = f"(kept in {self.folder}) " if os.environ.get("KEEP") else ""
         ended = [(case, seconds, verdict, kept + why, own_part(output, case)) for case, (seconds, verdict, why) in zip(self.cases, verdicts)]
-        if kept:
-            return ended
-        # The nodes of a case that was killed may go on writing for a moment.
-        for _ in range(50):
-            shutil.rmtree(self.folder, ignore_errors=True)
-            if not self.folder.exists():
-                break
-            time.sleep(0.2)
+        if not kept:
+            REMOVER.submit(remove, self.folder)
         return ended
+
+    def costs(self, ended):
+        """Cases that share servers divide the cost by their seconds."""
+        total = sum(seconds for _, seconds, *_ in ended)
+        return {
+            case.name: costs.Cost(self.seconds() * seconds / total, self.meter.cpu_seconds * seconds / total, self.meter.gigabytes)
+            for case, seconds, verdict, *_ in ended
+            if verdict in ("holds", "broken")
+        }
 
 
 def last_lines(output, count):
@@ -158,32 +179,31 @@ def record(case, seconds, verdict, why, output=""):
         print(*last_lines(output, 25), sep="\n", flush=True)
 
 
-def run(waiting, jobs, budget):
-    """Tries each case once, with as many at a time as the cores and the memory allow."""
-    running = []
-
-    def fits(case):
-        return not running or len(running) < jobs and sum(gigabytes(it.cases[0]) for it in running) + gigabytes(case) <= budget
-
-    def is_crowded():
-        """Other suites may be running too. The cases have time limits, so no more are started while the cores are all busy."""
-        return len(running) >= max(4, jobs // 2) and idle_cores(0.1) < 3
-
+def run(waiting, budget, head_start, measured):
+    """Tries each case once, with as many at a time as the cores and the memory allow. It fills `measured`, unless that is None."""
+    running, machine = [], Machine()
     try:
         while waiting or running:
-            if (case := next(filter(fits, waiting), None)) and not is_crowded():
-                waiting.remove(case)
-                if need := lacking(case):
-                    record(case, 0, "lacks", need)
+            machine.look()
+            jobs = [it.job for it in running]
+            job = next((it for it in waiting if budget.admits(it, jobs)), None)
+            if job and machine.has_room(job, [it.seconds() for it in running]):
+                waiting[:] = [it for it in waiting if it is not job]
+                if need := next(filter(None, map(lacking, job.cases)), None):
+                    for case in job.cases:
+                        record(case, 0, "lacks", need)
                 else:
-                    others = list(filter(may_share, waiting))[: MOST_SHARING - 1] if may_share(case) else []
-                    waiting = [it for it in waiting if it not in others]
-                    running.append(Attempt([case, *others]))
+                    running.append(Attempt(job, head_start.environment()))
             time.sleep(0.05)
+            for attempt in running if measured is not None else []:
+                attempt.meter.sample()
             for attempt in [it for it in running if it.is_over()]:
                 running.remove(attempt)
-                for ended in attempt.end():
-                    record(*ended)
+                ended = attempt.end()
+                for it in ended:
+                    record(*it)
+                if measured is not None:
+                    measured |= attempt.costs(ended)
     finally:
         for attempt in running:
             attempt.end()
@@ -192,35 +212,46 @@ def run(waiting, jobs, budget):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("silt")
-    parser.add_argument("only", nargs="*", help="ids of bugs, or names of cases")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 5 // 8), help="cases at a time")
+    parser.add_argument("only", nargs="*", help="areas, ids of bugs, or names of cases")
+    cores = len(os.sched_getaffinity(0))
+    parser.add_argument("--jobs", type=int, default=cores * 2, help="the most cases at a time")
+    parser.add_argument("--cores", type=float, default=cores * 0.9, help="that all cases together keep busy, on average")
     parser.add_argument("--gigabytes", type=float, default=min(MOST_GB, available_gigabytes() * 0.7), help="for all cases together")
     parser.add_argument("--part", choices=["alone", "crowd"], help="only the cases that are marked `alone`, or only the others")
+    parser.add_argument("--record", action="store_true", help="write what these cases cost to costs.txt")
+    parser.add_argument("--changed", nargs="?", const="main", metavar="BASE", help="the areas that were touched since BASE, or main")
     options = parser.parse_intermixed_args()
-    names = lambda case: {case.bug, case.name, case.name.partition(".")[2]}
+    if options.changed:
+        options.only += sorted(changed_since(options.changed))
+        print(f"Chosen: {' '.join(options.only) or 'nothing'}", flush=True)
+        if not options.only:
+            return
+    names = lambda case: {case.area, case.bug, case.name, case.name.partition(".")[2]}
     chosen = [case for case in cases() if not options.only or names(case) & set(options.only)]
     if unknown := set(options.only).difference(*map(names, chosen)):
-        parser.error(f"no such bug or case: {', '.join(sorted(unknown))}")
+        parser.error(f"no such area, bug or case: {', '.join(sorted(unknown))}")
     chosen = [case for case in chosen if options.part in (None, "alone" if "alone" in case.traits else "crowd")]
     if not os.access(options.silt, os.X_OK):
         parser.error(f"{options.silt} is not a program")
     os.environ.update(SILT=os.path.abspath(options.silt), PATH=os.environ["PATH"] + ":/usr/sbin:/sbin")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
-    # The cases that only compare answers take seconds, so they come last, and fill the gaps that the others leave.
-    chosen.sort(key=lambda case: case.bug[0] in "NQW" and "large" not in case.traits)
-    jobs = options.jobs
-    while waiting := [case for case in chosen if not case.result()]:
-        run([case for case in waiting if "alone" not in case.traits], jobs, options.gigabytes)
-        run([case for case in waiting if "alone" in case.traits], 1, options.gigabytes)
-        jobs = max(1, jobs // 3)  # A bug or a trigger that a busy machine has hidden is looked for on a calmer one.
+    estimates = costs.estimates(cases(), costs.recorded())
+    budget, measured = Budget(options.jobs, options.cores, options.gigabytes), {} if options.record else None
+    with REMOVER, HeadStart(chosen) as head_start:
+        while waiting := [case for case in chosen if not case.result()]:
+            run(plan([it for it in waiting if "alone" not in it.traits], estimates), budget, head_start, measured)
+            run(plan([it for it in waiting if "alone" in it.traits], estimates), Budget(1, 0, 0), head_start, measured)
+            budget = budget.calmer()  # A bug or a trigger that a busy machine has hidden is looked for on a calmer one.
+    if measured:
+        costs.record(measured, cases())
 
     for bug in open_bugs():
         own = [case for case in chosen if case.bug == bug and case.expected != "holds"]
         if mended := [case for case in own if case.result() == "failed" and case.verdicts[-1] == "holds"]:
             marks = " ".join(f"fixed:{case.name.partition('.')[2]}" for case in mended)
             is_whole = all(case.verdicts[-1] == "holds" for case in own)
-            print(f"{bug} seems fixed: take it out of open.txt and the README." if is_whole else f"{bug} seems partly fixed: add {marks}")
+            print(f"{bug} seems fixed: take it out of open.txt and the known issues." if is_whole else f"{bug} seems partly fixed: add {marks}")
     for line in report_of_failures([case for case in chosen if case.result() == "failed"]):
         print(line)
     counts = collections.Counter(case.result() for case in chosen)

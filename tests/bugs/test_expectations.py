@@ -5,17 +5,27 @@ import importlib
 import io
 import unittest
 
-from expectations import HERE, Case, cases, open_bugs, rows
+from expectations import FOLDERS, HERE, Case, cases, open_bugs, rows
 from harness import MissedTrigger, until, verdict_of
 from run import LINES_OF_FAILURES, PROBES, own_part, report_of_failures
 
 
 class Lists(unittest.TestCase):
     def test_every_case_is_listed_once(self):
-        modules = [importlib.import_module(path.stem) for path in HERE.glob("*.py")]
-        written = [f"{module.__name__}.{name}" for module in modules for name, it in vars(module).items() if hasattr(it, "is_case")]
-        self.assertCountEqual([case.name for case in cases()], written)
+        written = [
+            (path.parent.name, f"{path.stem}.{name}")
+            for path in [*HERE.glob("*.py"), *HERE.glob("*/*.py")]
+            for name, it in vars(importlib.import_module(path.stem)).items()
+            if hasattr(it, "is_case")
+        ]
+        self.assertEqual(len({*written}), len(cases()))
+        self.assertEqual({(case.area, case.name) for case in cases()}, {*written})
         self.assertLessEqual({trait for case in cases() for trait in case.traits}, {"large", "alone", *PROBES})
+
+    def test_each_module_is_on_the_path_and_hides_no_other(self):
+        for path in HERE.glob("*/*.py"):
+            self.assertIn(path.parent, FOLDERS)
+            self.assertEqual(importlib.import_module(path.stem).__file__, str(path))
 
     def test_every_open_bug_has_a_case_that_shows_it(self):
         self.assertCountEqual([bug for bug, *_ in rows("open.txt")], {case.bug for case in cases() if case.expected != "holds"})

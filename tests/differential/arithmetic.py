@@ -154,6 +154,7 @@ def of_columns(draw):
 def of_money(draw):
     terms = ["price", "cost", "fee", "price * n", "price - cost", "-price * (1 - 0.07) + d", "d * d * d * d", "d", "n"]
     terms += ["CASE WHEN n > 2 THEN price ELSE 0 END", "CASE WHEN n = 1 THEN d ELSE 0 END", "CASE WHEN n < 3 THEN cost END"]
+    terms += ["(d - n) / nullif(d, 0)", "price / nullif(cost, 0)", "100.0 * n / nullif(d, 0)", "fee / 7", "d / (n + 1) * 100"]
     a, b, c = draw.choices(terms, k=3)
     column, bound = draw.choice(["price", "cost", "fee"]), draw.choice([number(draw, 3, 4), "0", "1e30", "'NaN'"])
     where = draw.choice(["true", "id > 15000", *(f"{column} {it} {bound}" for it in ("<", "<=", "=", ">", ">="))])

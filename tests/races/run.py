@@ -11,6 +11,9 @@ columns, rows, owners and privileges. A transaction that committed before anothe
 One thing may be out of order, because `docs/sql.md` says so: a write that was made before another transaction committed may
 count as having come before that one, although the rest of its own transaction comes after.
 
+A *move* keeps a write open across `ADD COLUMN`, an `UPDATE` that fills that from another, and `DROP COLUMN`, each in a transaction of
+its own. The write must seem to have come before all three, or after them. Across DDL that can have moved nothing it must commit.
+
 Besides that, a lone statement must never fail with `40001`, and no statement with an internal error.
 """
 
@@ -26,7 +29,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from scripts import Script, Write, race_of, sequel_of
+from scripts import Script, Write, move_of, race_of, sequel_of
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "differential"))
 from servers import ask, connect  # noqa: E402
@@ -34,6 +37,8 @@ from servers import ask, connect  # noqa: E402
 QUERY_NODES = 3
 RACES_AT_ONCE = 4
 BATCH = 50
+# The seeds from this one on are those of moves.
+FIRST_MOVE = 1_000_000_000
 
 COLUMNS = """SELECT table_name, column_name, data_type, numeric_scale, is_nullable, column_default
     FROM information_schema.columns WHERE table_schema = '@' ORDER BY table_name, ordinal_position"""
@@ -161,7 +166,10 @@ def replay(session, name, setup, order):
 def check(port, seed):
     """Runs one race. Returns how many of its transactions committed, how many met `40001`, and what was wrong, if anything."""
     chance = random.Random(seed)
-    setup, scripts = sequel_of(chance) if is_sequel(seed) else race_of(chance)
+    if seed >= FIRST_MOVE:
+        setup, scripts, must_commit = move_of(chance)
+    else:
+        (setup, scripts), must_commit = sequel_of(chance) if is_sequel(seed) else race_of(chance), False
     runs = []
     try:
         with contextlib.ExitStack() as stack:
@@ -169,7 +177,9 @@ def check(port, seed):
             sessions = [stack.enter_context(connect(it, "silt", "120s")) for it in ports]
             stage = Stage(sessions, f"race{seed}", setup)
             runs = [Run(script, session) for script, session in zip(scripts, sessions)]
-            if is_sequel(seed):
+            if seed >= FIRST_MOVE:
+                straddle(chance, stage, *runs)
+            elif is_sequel(seed):
                 interrupt(stage, runs, 1)
             else:
                 play(chance, stage, runs)
@@ -177,6 +187,8 @@ def check(port, seed):
             refused = [run for run in runs if run.has_failed() and run.sent[-1].error.startswith("40001")]
             if any(run.script.is_lone for run in refused):
                 raise Broken("a lone statement failed because of another")
+            if must_commit and any(run.has_failed() for run in runs):
+                raise Broken("it failed though nothing can have been moved")
             committed, serial = [run for run in runs if not run.has_failed()], []
             for order in orders(committed):
                 serial.append(replay(sessions[0], f"serial{seed}", setup, order))
@@ -209,6 +221,14 @@ def play(chance, stage, runs):
         interrupt(stage, runs, chance.choice([length - 1, chance.randrange(length)]))
 
 
+def straddle(chance, stage, write, migration):
+    """The write is made before the migration begins, and commits after it has ended."""
+    between = [migration] * len(migration.script.messages())
+    between.insert(chance.randint(0, len(between)), write)
+    for run in write, write, *between, write:
+        run.step(stage)
+
+
 def interrupt(stage, runs, point):
     """All the others run once the first has sent so many messages."""
     first, *others = ([run] * len(run.script.messages()) for run in runs)
@@ -232,6 +252,7 @@ def main():
     parser.add_argument("silt", help="the binary")
     parser.add_argument("--port", type=int, default=18000, help="the first of 1,000 ports that it may use")
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 500], metavar=("FIRST", "END"))
+    parser.add_argument("--moves", type=int, default=100, help="how many moves it runs besides")
     parser.add_argument("--seconds", type=float, default=240, help="it begins no race after this long")
     options = parser.parse_args()
     with cluster(options.silt, options.port), concurrent.futures.ThreadPoolExecutor(RACES_AT_ONCE) as pool:
@@ -241,6 +262,8 @@ def main():
             return time.monotonic() < deadline and check(options.port, seed)
 
         def outcomes():
+            first_move = FIRST_MOVE + options.seeds[0]
+            yield from pool.map(in_time, range(first_move, first_move + options.moves))
             for first in range(*options.seeds, BATCH):
                 seeds = range(first, min(first + BATCH, options.seeds[1]))
                 yield from map(in_time, filter(is_sequel, seeds))

@@ -127,6 +127,23 @@ def sequel_of(chance):
     return setup, [Script(write, False, "INSERT INTO notes VALUES (1)"), Script(alteration, len(alteration) == 1)]
 
 
+def move_of(chance):
+    """The same for a write that is open across a migration whose statements each commit. Also says whether the write must commit."""
+    setup = ["CREATE ROLE @_ann", "CREATE TABLE notes (n INT)", f"CREATE TABLE t ({chance.choice([KEYED, KEYED, COLUMNS])})"]
+    setup.append("INSERT INTO t VALUES (1, 1, 2), (2, NULL, 2)")
+    value = chance.choice(["NULL", "5"])
+    choices = [f"INSERT INTO t (id, a) VALUES (3, {value})", "INSERT INTO t (id) VALUES (3)", "DELETE FROM t WHERE id = 1"]
+    choices += [f"UPDATE t SET a = {value} WHERE id = {chance.choice([1, 2])}", "UPDATE t SET price = 9 WHERE id = 1"]
+    add, drop = "ALTER TABLE t ADD b INT" + chance.choice(["", " DEFAULT 7"]), "ALTER TABLE t DROP a"
+    copy = "UPDATE t SET b = " + chance.choice(["a", "coalesce(a, 0)", "(a IS NULL)::int"])
+    moves = [[add, copy, drop], [add, copy, f"{drop}, ADD c INT"], [add, "ALTER TABLE t RENAME a TO z", "UPDATE t SET b = coalesce(z, 0)", "ALTER TABLE t DROP z"]]
+    harmless = [[drop, add], [f"{add}, DROP a"], [add, "ALTER TABLE t DROP b"]]
+    migration = chance.choice(moves * 2 + harmless)
+    # Its second statement makes it notice the DDL so far.
+    write = Script([Write(chance.choice(choices)), "INSERT INTO notes VALUES (1)"], False)
+    return setup, [write, Script(migration, True)], migration in harmless
+
+
 def race_of(chance):
     """Returns the statements that set a race up, and its scripts."""
     setup, numbers = setup_of(chance), itertools.count(10)

@@ -9,7 +9,7 @@ BUG = r"\b[A-Z]-\d+\b"
 
 
 class KnownIssues(unittest.TestCase):
-    def test_the_page_names_each_open_bug_and_no_other(self):
-        page = (ROOT / "README.md").read_text()
+    def test_the_pages_name_each_open_bug_and_no_other(self):
+        pages = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
         listed = re.findall(f"^{BUG}", (ROOT / "tests/bugs/open.txt").read_text(), re.M)
-        self.assertEqual(set(re.findall(BUG, page)), set(listed), "the first set is that of README.md, and the second that of open.txt")
+        self.assertEqual(set(re.findall(BUG, pages)), set(listed), "the first set is that of the two pages, and the second that of open.txt")

@@ -72,7 +72,7 @@ pub fn tiny_delta(mut settings: ClusterSettings) -> ClusterSettings {
     let (delta, rules) = (&mut settings.delta, &mut settings.log.bootstrap.rules);
     (rules.chunk_rows, rules.compact_dead_rows, delta.pack_bytes) = (7, 3, 2000);
     (delta.chunk_memory_bytes, delta.index_cache_bytes, delta.spill_cache_bytes) = (0, 0, 0);
-    delta.dead_set_bytes = 0;
+    (delta.dead_set_bytes, delta.merge_indexes_ratio) = (0, 0.0);
     (settings.log.segment_bytes, settings.log.tail_bytes, settings.log.retention_bytes) = (4096, 0, 0);
     settings
 }

@@ -26,7 +26,7 @@ async fn query_node(equipment: Equipment) {
         }
         let has_loaded = listed_since.is_some_and(|since| since.elapsed() >= LOAD_TIME);
         let (state, loaded) = if has_loaded { (MemberState::Up, rosters.version) } else { (MemberState::Starting, 0) };
-        let cache = Some(CacheReport { memory_bytes: 5 * GIB, working_set_bytes: 10 * GIB, loaded });
+        let cache = Some(CacheReport { memory_bytes: 5 * GIB, working_set_bytes: 10 * GIB, loaded, is_filling: false });
         Report { cache, ..Report::new(Member { state, ..me.clone() }) }
     };
     match log.keep_reporting(report).await {}

@@ -6,7 +6,7 @@ SILT=target/release/silt many_files.py
 import pathlib
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).parents[1] / "bugs"))
+sys.path[:0] = map(str, pathlib.Path(__file__).parents[1].glob("bugs/*/"))
 from delta import patiently
 from harness import Cluster
 from overload import peak_mib

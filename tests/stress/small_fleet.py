@@ -27,7 +27,7 @@ import urllib.request
 
 import psycopg
 
-sys.path.insert(0, str(pathlib.Path(__file__).parents[1] / "bugs"))
+sys.path[:0] = map(str, pathlib.Path(__file__).parents[1].glob("bugs/*/"))
 from harness import SILT, Cluster
 
 ROWS, LOCAL_ROWS, IN_TIME = 12_000_000, 1_200_000, 3

@@ -12,7 +12,7 @@ import urllib.error
 import urllib.request
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
-sys.path.append(str(ROOT / "tests/bugs"))
+sys.path.extend(map(str, ROOT.glob("tests/bugs/*/")))
 
 from harness import SILT, Cluster, happens, outcome, until
 from sources import Origin

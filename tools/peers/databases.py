@@ -1,9 +1,10 @@
-"""The peers, each set up as its own documents advise for a table that is upserted.
+"""The peers that run inside Python, each set up as its own documents advise for a table that is upserted.
 
 All of them have local disks, one process, and the stream in large batches, which favours them.
 """
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from workload import as_text
@@ -11,16 +12,24 @@ from workload import as_text
 TILE_SECONDS = 60
 
 
-class DuckDb:
-    """Upserts by primary key. A batch is one transaction, and a tile reads `progress` in its own."""
-
+class Embedded:
     frozen = False
+    practice_seconds = 0
+
+    def cpu_seconds(self):
+        return time.process_time()
+
+
+class DuckDb(Embedded):
+    """Deletes a batch's keys and inserts its rows. A batch is one transaction, and a tile reads `progress` in its own."""
+
     batch_seconds = 0.1
 
     def __init__(self, folder, threads):
         import duckdb
 
-        limits = {"threads": threads, "memory_limit": "48GiB"}
+        # A checkpoint stops the writer for seconds, and by default one comes after every 16 MB.
+        limits = {"threads": threads, "memory_limit": "48GiB", "checkpoint_threshold": "16GiB"}
         self.database = duckdb.connect(str(folder / "peer.duckdb"), config=limits)
 
     def create(self, tables):
@@ -39,9 +48,7 @@ class DuckDb:
             self.database.execute(f"INSERT INTO {name} SELECT * EXCLUDE (_deleted) FROM {self.rows(name, file)}")
 
     def settle(self):
-        # Its guide says to add keys after a bulk load.
-        for name, table in self.tables.items():
-            self.database.execute(f"ALTER TABLE {name} ADD PRIMARY KEY ({', '.join(table.key)})")
+        # It has no primary keys, since they slow the batches and do not speed the tiles (journal/peers.md).
         self.database.execute("CHECKPOINT")
 
     def apply(self, files, statements):
@@ -72,18 +79,14 @@ class DuckDb:
 
 
 class Ceiling(DuckDb):
-    """DuckDB on a sorted copy that never changes: no keys, no stream and no dead rows."""
+    """DuckDB on a sorted copy that never changes: no stream and no dead rows."""
 
     frozen = True
 
-    def settle(self):
-        self.database.execute("CHECKPOINT")
 
-
-class ClickHouse:
+class ClickHouse(Embedded):
     """`ReplacingMergeTree`, read with `FINAL`. It has no snapshot across tables, so its tiles claim none."""
 
-    frozen = False
     batch_seconds = 0.2  # As its asynchronous inserts are flushed.
 
     TYPES = {"BIGINT": "Int64", "INT": "Int32", "TEXT": "String", "TIMESTAMP": "DateTime64(6, 'UTC')"}

@@ -3,18 +3,22 @@
     drive.py PEER REPORT.json SILT [options of `silt bench`]
 
 The schedule is open-loop, as Silt's is. The one difference is that a single writer takes all the transactions that
-have fallen due and applies them as one batch, since that is how both peers want to be written to.
+have fallen due and applies them as one batch, since that is how the peers want to be written to.
 """
 
 import json
 import os
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 from databases import PEERS, TILE_SECONDS
+from pinot import Pinot
+from pinot_cluster import isolate
 from workload import Workload
 
 SECOND = 1_000_000
@@ -32,8 +36,9 @@ class Run:
         self.warm_up = workload.plan["warm_up"]
         self.end = self.warm_up + workload.plan["measured"]
         self.history = {"writes": [[] for _ in range(self.sources)], "answers": [], "waits": [], "lateness": []}
-        # The sequences that every table is at, or None during a batch. Each batch makes a new list.
+        # The sequences that every table is at, or None while a batch is not yet visible. Each batch makes a new list.
         self.settled = [0] * self.sources
+        self.unseen_batches, self.changed = 0, threading.Condition()
         self.began = time.monotonic()
 
     def now(self):
@@ -44,12 +49,30 @@ class Run:
 
     def write(self, after, by):
         transactions, files = self.workload.ask({"stream": [after, by]})
-        sent, self.settled = self.now(), None
-        self.database.apply(files, [one["purge"] for source in transactions for one in source if one["purge"]])
+        with self.changed:
+            sent, self.settled, batch = self.now(), None, []
+            self.unseen_batches += 1
+            for writes, new in zip(self.history["writes"], transactions):
+                added = [{"changes": one["changes"], "sent": sent, "acknowledged": None} for one in new]
+                writes += added
+                batch += added
+            sequences = [len(writes) for writes in self.history["writes"]]
+        purges = [one["purge"] for source in transactions for one in source if one["purge"]]
+        if visible := self.database.apply(files, purges):
+            visible.add_done_callback(lambda _: self.acknowledge(batch, sequences))
+        else:
+            self.acknowledge(batch, sequences)
+
+    def acknowledge(self, batch, sequences):
+        """A batch counts once queries can see it, as Silt's transactions do. Batches get there in order."""
         acknowledged = self.now()
-        for writes, new in zip(self.history["writes"], transactions):
-            writes += [{"changes": one["changes"], "sent": sent, "acknowledged": acknowledged} for one in new]
-        self.settled = [len(writes) for writes in self.history["writes"]]
+        for write in batch:
+            write["acknowledged"] = acknowledged
+        with self.changed:
+            self.unseen_batches -= 1
+            if not self.unseen_batches:
+                self.settled = sequences
+                self.changed.notify_all()
 
     def stream(self):
         done = 0
@@ -58,6 +81,8 @@ class Run:
             by = min(self.now(), done + LARGEST_BATCH, self.end)
             self.write(done, by)
             done = by
+        with self.changed:
+            self.changed.wait_for(lambda: not self.unseen_batches, TILE_SECONDS)
         usual = round(self.workload.plan["shape"]["changes_per_second"] * TICK / SECOND / self.sources)
         for writes in self.history["writes"]:
             writes += [{"changes": usual, "sent": None, "acknowledged": None}] * (self.end // TICK - len(writes))
@@ -79,14 +104,24 @@ class Run:
         return received if received <= due + TILE_SECONDS * SECOND else None
 
     def meter(self):
-        """The CPU seconds of this process, which is the peer, in the measured time."""
+        """The peer's CPU seconds in the measured time."""
         self.sleep_until(self.warm_up)
-        before = time.process_time()
+        before = self.database.cpu_seconds()
         self.sleep_until(self.end)
-        return time.process_time() - before
+        return self.database.cpu_seconds() - before
+
+    def ask_uncounted(self, loads, seconds):
+        """One dashboard after another, for at most so long."""
+        until = self.now() + seconds * SECOND
+        with ThreadPoolExecutor(8) as readers:
+            for load in loads:
+                if self.now() < until:
+                    list(readers.map(lambda tile: self.ask(*tile, self.now()), load["tiles"]))
 
     def measure(self):
         loads, asked = self.workload.loads(self.database.frozen), []
+        self.ask_uncounted(loads, self.database.practice_seconds)
+        self.history["answers"].clear()
         self.began = time.monotonic()
         with ThreadPoolExecutor(2) as writer, ThreadPoolExecutor(TILES_AT_ONCE) as readers:
             meter = writer.submit(self.meter)
@@ -104,9 +139,8 @@ class Run:
                 finished = None if None in received else max(received)
                 self.history["waits"].append({"due": load["due"], "finished": finished})
         # With the stream stopped, even a peer without snapshots can be checked.
-        for load in loads[-LOADS_ASKED_AGAIN:]:
-            for tile in load["tiles"]:
-                self.ask(*tile, self.now())
+        self.sleep_until(self.end)
+        self.ask_uncounted(loads[-LOADS_ASKED_AGAIN:], TILE_SECONDS)
 
 
 def divide_cores():
@@ -117,17 +151,19 @@ def divide_cores():
 
 
 def main(peer, report_file, silt, *options):
+    if peer == "pinot":
+        isolate()
     theirs, ours = divide_cores()
     with tempfile.TemporaryDirectory(prefix="silt-peer-") as folder, Workload(silt, options, folder, ours) as workload:
         os.sched_setaffinity(0, theirs)
-        database = PEERS[peer](Path(folder), len(theirs))
+        database = Pinot(Path(folder), theirs, ours) if peer == "pinot" else PEERS[peer](Path(folder), len(theirs))
         print(f"Loading {peer}", file=sys.stderr)
         began = time.monotonic()
-        workload.preload(database)
-        run = Run(workload, database)
-        print(f"That took {time.monotonic() - began:.0f} s. Running {peer} for {run.end // SECOND} s", file=sys.stderr)
-        run.measure()
-        database.close()
+        with closing(database):
+            workload.preload(database)
+            run = Run(workload, database)
+            print(f"That took {time.monotonic() - began:.0f} s. Running {peer} for {run.end // SECOND} s", file=sys.stderr)
+            run.measure()
         report = {**workload.judge(run.history), "query_cpu_ms_a_dashboard": run.cpu_ms_a_dashboard}
     print(report.pop("text"))
     if database.frozen:

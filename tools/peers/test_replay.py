@@ -28,7 +28,7 @@ class ReplayAgreesWithDuckDb(unittest.TestCase):
                 run.write(after, after + TICK)
                 for load in (load for load in loads if after <= load["due"] < after + TICK):
                     for tile in load["tiles"]:
-                        self.assertIsNotNone(run.ask(*tile, due=0))
+                        self.assertIsNotNone(run.ask(*tile, due=run.now()))
             database.close()
 
             answers = run.history["answers"]

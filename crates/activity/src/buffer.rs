@@ -2,9 +2,11 @@
 //!
 //! The less a statement matters, the sooner the buffer counts as full for it. So a flood of errors cannot hide who dropped a table.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::error::SqlState;
+use silt_query::StatementReceipt;
 
 use crate::session::SessionReport;
 
@@ -43,14 +45,21 @@ impl RecordReason {
 }
 
 pub(crate) struct RecordedStatement {
+    /// The key of its row.
+    pub id: i64,
     pub reason: RecordReason,
     pub session: SessionReport,
     pub role: Option<String>,
     pub login: Option<String>,
     pub took: Duration,
+    pub receipt: Arc<StatementReceipt>,
     pub tag: Option<String>,
     pub sql_state: Option<SqlState>,
     pub error: Option<String>,
+}
+
+pub(crate) fn new_id() -> i64 {
+    rand::random_range(1..i64::MAX)
 }
 
 /// About what the short texts of one statement take together.

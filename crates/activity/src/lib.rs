@@ -6,13 +6,14 @@
 //! ```
 //!
 //! A session never waits for any of this, and nothing here can fail its statement. An ordinary statement takes only its own
-//! session's lock, and allocates nothing.
+//! session's lock, and allocates only its receipt.
 
 // The compiler must look through a `DELETE` and its commit, to see that it is `Send`.
 #![recursion_limit = "256"]
 
 mod buffer;
 mod cluster;
+mod fingerprint;
 #[cfg(test)]
 mod formats;
 mod held;

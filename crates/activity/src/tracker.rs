@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use silt_core::access::RoleId;
 use silt_core::{Error, ErrorKind};
+use silt_query::StatementReceipt;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -39,6 +40,8 @@ pub struct SessionTracker {
     session: Arc<TrackedSession>,
     /// When the present statement began, and the number of its portal if it has one.
     running: Option<(Instant, Option<u64>)>,
+    /// That of the present statement, or of the last.
+    receipt: Arc<StatementReceipt>,
     /// Whether the present transaction has run DDL. Its end then says whether that took effect, and is recorded too.
     has_run_ddl: bool,
     uncommitted_ddl: HeldStatements,
@@ -69,6 +72,7 @@ impl SessionTracker {
             history: history.clone(),
             session,
             running: None,
+            receipt: Arc::default(),
             has_run_ddl: false,
             uncommitted_ddl: HeldStatements::new(history),
             is_committing: false,
@@ -92,6 +96,7 @@ impl SessionTracker {
             return;
         }
         self.running = Some((Instant::now(), portal));
+        self.receipt = Arc::default();
         let (now, mut work) = (self.sessions.0.host.clock.now_micros(), self.session.work.lock());
         start_of(text, MAX_TEXT_BYTES).clone_into(&mut work.text);
         work.is_text_cut = work.text.len() < text.len();
@@ -188,6 +193,10 @@ impl SessionTracker {
         std::mem::take(&mut self.session.warnings.lock())
     }
 
+    pub fn receipt(&self) -> &Arc<StatementReceipt> {
+        &self.receipt
+    }
+
     pub fn fail(&mut self, error: &Error) {
         self.take_warnings();
         let took = self.running.take().map(|(began, _)| began.elapsed());
@@ -199,6 +208,7 @@ impl SessionTracker {
             statement.error = (!may_tell_secret).then(|| start_of(&error.message, MAX_ERROR_BYTES).to_owned());
             if took.is_none() {
                 statement.session.work.text.clear();
+                statement.receipt = Arc::default();
             }
             RecordedStatement { took: took.unwrap_or_default(), sql_state: Some(error.sql_state()), ..statement }
         });
@@ -225,11 +235,13 @@ impl SessionTracker {
         // A role may be dropped before the statement is written.
         let [role, login] = [session.work.role, session.login].map(|id| catalog.access.name_of(id).map(str::to_owned));
         RecordedStatement {
+            id: crate::buffer::new_id(),
             reason,
             session,
             role,
             login,
             took: <_>::default(),
+            receipt: Arc::clone(&self.receipt),
             tag: None,
             sql_state: None,
             error: None,

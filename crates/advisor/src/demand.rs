@@ -1,13 +1,14 @@
-//! What this node's queries have paid for want of each rollup, in rows scanned.
+//! What this node's queries have paid for want of each rollup, and what those that there are have saved them, in rows scanned.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::TableId;
-use silt_matching::{BUCKET_UNITS, Expense, WantedRollup};
+use silt_matching::{BUCKET_UNITS, ChosenPieces, Expense, WantedRollup};
 use tokio::time::Instant;
 
 const MAX_DEMANDS: usize = 1024;
@@ -45,12 +46,32 @@ pub(crate) struct UnmetDemand {
     pub declined_until: Option<Instant>,
 }
 
+impl UnmetDemand {
+    /// Whether it has come this often, and over this long. A query that is refused and sent again comes often, but not for long.
+    pub fn has_recurred(&self, queries: u64, period: Duration) -> bool {
+        self.queries >= queries && self.last_seen - self.first_seen >= period
+    }
+}
+
 #[derive(Default)]
-pub struct Demands(pub(crate) Mutex<BTreeMap<DemandKey, UnmetDemand>>);
+pub struct Demands {
+    pub(crate) unmet: Mutex<BTreeMap<DemandKey, UnmetDemand>>,
+    /// What each of Silt's own rollups has saved since the advisor last looked, by its name.
+    pub(crate) saved: Mutex<BTreeMap<Arc<str>, u64>>,
+}
 
 impl Demands {
     pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+        self.unmet.lock().is_empty()
+    }
+
+    /// Notes that a query has been answered from these pieces. If it needed several rollups, each has saved it all.
+    pub fn record_use(&self, choice: &ChosenPieces) {
+        for name in choice.automatic_rollups().sorted().dedup() {
+            let mut saved = self.saved.lock();
+            let saved = saved.entry(Arc::clone(name)).or_default();
+            *saved = saved.saturating_add(choice.saved);
+        }
     }
 
     pub fn record(&self, table: TableId, expense: Expense) {
@@ -78,7 +99,7 @@ impl Demands {
             last_seen: now,
             declined_until: None,
         };
-        let mut demands = self.0.lock();
+        let mut demands = self.unmet.lock();
         let is_outdated = |old: &UnmetDemand| old.used_rollups != used_rollups || now - old.first_seen > MAX_AGE;
         if demands.get(&key).is_none_or(is_outdated) {
             demands.remove(&key);

@@ -6,9 +6,11 @@
 //!
 //! | module | what it holds |
 //! |---|---|
-//! | `demand` | What this node's queries have paid for want of each rollup. |
+//! | `demand` | What this node's queries have paid for want of each rollup, and have saved by those that there are. |
 //! | `table_facts` | How fast a table changes, how its values are spread, and how many cells a rollup of it would have. |
 //! | `upkeep_cost` | What one more rollup of a table would cost to keep. |
+//! | `balance` | Whether the reads of a rollup have paid for its upkeep. |
+//! | `candidate` | Which demands one rollup would serve. |
 //! | `stored` | A rollup's expressions, as the catalog has them. |
 //! | `reach` | Rollups of only the recent rows, and their successors. |
 //! | `proposals` | The best form for a rollup that is wanted. |
@@ -17,6 +19,8 @@
 //! `docs/architecture/matching.md` has the design.
 
 mod advisor;
+mod balance;
+mod candidate;
 mod demand;
 mod proposals;
 mod reach;

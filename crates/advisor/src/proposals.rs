@@ -23,6 +23,7 @@ use crate::demand::UnmetDemand;
 use crate::reach::starting_at;
 use crate::stored::{definition_of, encoded};
 use crate::table_facts::{cells_per_row, quantiles};
+use crate::upkeep_cost::UpkeepPrice;
 
 /// A value's slice is taken to have this share of the cells. Popular values are asked for most.
 const SLICE_SHARE: f64 = 0.125;
@@ -41,10 +42,10 @@ pub(crate) struct Proposer<'a> {
     pub sizes: Vec<(&'a AutoRollup, u64)>,
     pub max_bytes: u64,
     pub room: u64,
-    pub upkeep_rate: f64,
+    pub price: UpkeepPrice,
     pub lease: RollupLease,
     pub leader: &'a UnmetDemand,
-    /// The demands whose keys the leader has, and for how many seconds each has been counted.
+    /// The demands that it would serve, and for how many seconds each has been counted.
     pub served: Vec<(&'a UnmetDemand, f64)>,
 }
 
@@ -57,7 +58,6 @@ impl Proposer<'_> {
     pub async fn best(&self) -> Option<AutoRollup> {
         let all = self.proposals().await;
         let mut all = all.inspect_err(|error| tracing::debug!(%error, "a wanted rollup cannot be made")).ok()?;
-        all.retain(|it| it.gain_rate > self.upkeep_rate);
         let bytes_of = |ratio| (self.max_bytes as f64 * ratio) as u64;
         let fair = all.iter().map(|it| it.rollup.expected_bytes).min()?.max(bytes_of(FAIR_RATIO));
         all.retain(|it| it.rollup.expected_bytes <= fair);
@@ -68,7 +68,7 @@ impl Proposer<'_> {
         all.into_iter().min_by_key(rank).map(|best| best.rollup)
     }
 
-    /// The forms that would at least halve the leader's cost, and leave room for others.
+    /// The forms that would at least halve the leader's cost, gain more than their upkeep, and leave room for others.
     async fn proposals(&self) -> Result<Vec<RollupProposal>> {
         let (wanted, parts) = (&self.leader.wanted, self.table.prune(&[]).await?);
         let mut sampled = BTreeMap::new();
@@ -136,7 +136,9 @@ impl Proposer<'_> {
                 && !known.any(|other| start_of(other).is_some_and(|start| start <= since))
             {
                 let gain_rate = served.iter().map(|(demand, seconds)| gain(demand) / seconds).sum();
-                proposals.push(RollupProposal { rollup, gain_rate });
+                if gain_rate > self.price.rate_for(wanted.measures()) {
+                    proposals.push(RollupProposal { rollup, gain_rate });
+                }
             }
         }
         Ok(has_room.then_some(proposals))

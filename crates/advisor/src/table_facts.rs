@@ -34,14 +34,19 @@ impl PartCounts {
         Self { counts: counts.collect(), taken: Instant::now() }
     }
 
-    /// About how many rows a second have been born or have died since `earlier`. A new file has only rows that were moved.
-    pub fn change_rate(&self, earlier: &Self) -> f64 {
+    /// About how many rows have been born or have died since `earlier`. A new file has only rows that were moved.
+    pub fn changes_since(&self, earlier: &Self) -> u64 {
         let changes = self.counts.iter().map(|(part, &count)| match (earlier.counts.get(part), part.1) {
             (Some(&before), _) => count.saturating_sub(before),
             (None, PartId::Chunk(_)) => count,
             (None, PartId::File(_)) => 0,
         });
-        changes.sum::<u64>() as f64 / (self.taken - earlier.taken).as_secs_f64().max(1e-3)
+        changes.sum()
+    }
+
+    /// The same, for each second.
+    pub fn change_rate(&self, earlier: &Self) -> f64 {
+        self.changes_since(earlier) as f64 / (self.taken - earlier.taken).as_secs_f64().max(1e-3)
     }
 }
 

@@ -12,13 +12,14 @@ use rand::prelude::*;
 use rand_distr::{LogNormal, Zipf};
 use silt_cells::{CellLayout, CellRun, RollupCells, RowChange, SliceRequest, ValueSet};
 use silt_core::{Result, Value};
-use silt_host::ByteBudget;
+use silt_host::{ByteBudget, thread_cpu_time};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const HOUR: i64 = 3_600_000_000;
 const HOURS: i64 = 17 * 24;
+const OWNERS: usize = 4;
 const BUILD_ROWS: usize = 1 << 16;
 const STREAMED_ROWS: usize = 2_000_000;
 
@@ -62,6 +63,36 @@ impl TimedRollup {
         Ok(Self { keys, cells: RollupCells::new(layout, ByteBudget::default()), rng })
     }
 
+    fn rows(&mut self, rows: usize, hours: std::ops::Range<i64>) -> RecordBatch {
+        let names = self.keys.iter().chain(&["rows", "amount", "tag"]);
+        let columns = names.map(|name| (name, column(name, rows, hours.clone(), &mut self.rng)));
+        RecordBatch::try_from_iter(columns).expect("the columns are equally long")
+    }
+
+    /// Each owner sums its part of each step, and sends a holder the run. See journal/one-way-to-reuse.md.
+    fn feed_from_owners(&mut self, step_rows: usize) -> Result<()> {
+        let [mut at_owners, mut at_holder] = [Duration::ZERO; 2];
+        let (mut cells, mut bytes, budget) = (0, 0, ByteBudget::default());
+        for _ in 0..STREAMED_ROWS / step_rows * OWNERS {
+            let batch = self.rows(step_rows / OWNERS, HOURS - 168..HOURS);
+            let began = thread_cpu_time();
+            let run = CellRun::sum(self.cells.layout(), &[(RowChange::Born, batch)], &budget)?;
+            let (sent, sent_at) = (run.to_bytes(), thread_cpu_time());
+            self.cells.push(CellRun::from_bytes(self.cells.layout(), &sent, &budget)?);
+            while self.cells.merge_step()? {}
+            at_owners += sent_at - began;
+            at_holder += thread_cpu_time() - sent_at;
+            (cells, bytes) = (cells + run.cells(), bytes + sent.len());
+        }
+        let [at_owners, at_holder, cells, bytes] =
+            [at_owners.as_nanos() as f64, at_holder.as_nanos() as f64, cells as f64, bytes as f64]
+                .map(|all| all / STREAMED_ROWS as f64);
+        println!(
+            "  from owners, {step_rows} at once: {at_owners:.0} + {at_holder:.0} ns a row at owners and a holder; {cells:.2} cells and {bytes:.1} bytes sent"
+        );
+        Ok(())
+    }
+
     fn feed(
         &mut self,
         what: &str,
@@ -71,16 +102,14 @@ impl TimedRollup {
     ) -> Result<()> {
         let [mut summing, mut merging] = [Duration::ZERO; 2];
         for start in (0..rows).step_by(at_once) {
-            let names = self.keys.iter().chain(&["rows", "amount", "tag"]);
-            let columns = names.map(|name| (name, column(name, at_once, hours(start), &mut self.rng)));
-            let batch = RecordBatch::try_from_iter(columns).expect("the columns are equally long");
-            let began = Instant::now();
+            let batch = self.rows(at_once, hours(start));
+            let began = thread_cpu_time();
             let run = CellRun::sum(self.cells.layout(), &[(RowChange::Born, batch)], &ByteBudget::default())?;
-            let summed = Instant::now();
+            let summed = thread_cpu_time();
             self.cells.push(run);
             while self.cells.merge_step()? {}
             summing += summed - began;
-            merging += summed.elapsed();
+            merging += thread_cpu_time() - summed;
         }
         let [summing, merging] = [summing, merging].map(|time| time.as_nanos() as f64 / rows as f64);
         let (cells, runs) = (self.cells.cells(), self.cells.runs().count());
@@ -131,6 +160,7 @@ async fn main() -> Result<()> {
         rollup.feed("build", rows, BUILD_ROWS, |row| hour_of(row)..hour_of(row + BUILD_ROWS) + 1)?;
         for at_once in [16_000, 1000] {
             rollup.feed(&format!("a week's, {at_once} at once"), STREAMED_ROWS, at_once, |_| HOURS - 168..HOURS)?;
+            rollup.feed_from_owners(at_once)?;
         }
         for (hours, game) in [(24, Some(7)), (168, Some(7)), (24, None), (168, None)] {
             for groups in ["", "hour", "status", "country platform", "player", "platform player", "game amount"] {

@@ -88,7 +88,7 @@ impl CellBlock {
         let memory = budget.reserve(0);
         if !memory.try_grow(bytes as u64) {
             let limit = budget.limit_bytes();
-            return Err(Error::unsupported(format!("it needs more than is left of {limit} bytes of memory")));
+            return Err(Error::over_budget(format!("it needs more than is left of {limit} bytes of memory")));
         }
         Ok(Arc::new(Self { memory: Some(Arc::new(memory)), ..self }))
     }

@@ -8,7 +8,7 @@ const LISTS = {
   Tables: `SELECT schema, name, live_rows AS rows, dead_rows AS "dead rows", pg_size_pretty(base_bytes) AS base,
                   pg_size_pretty(delta_bytes) AS delta, files, tablets
            FROM silt.tables ORDER BY live_rows DESC, schema, name`,
-  Views: `SELECT v.schema, v.name, CASE WHEN r.name IS NULL THEN 'view' ELSE 'materialized view' END AS kind, r.state,
+  Views: `SELECT v.schema, v.name, v.kind, r.state,
                  pg_size_pretty(r.bytes) AS size, r.uses, r.reason
           FROM silt.relations v LEFT JOIN silt.rollups r ON r.schema = v.schema AND r.name = v.name
           WHERE v.kind LIKE '%view' AND v.schema NOT IN ('pg_catalog', 'information_schema') ORDER BY 1, 2`,

@@ -6,6 +6,7 @@ import { errorText, runScript } from "./server.js";
 
 const MAX_BARS = 50;
 const FATES = { saved: "Done", undone: "Rolled back", unknown: "Ran, but may have been rolled back" };
+const IN_DOUBT = "Its writes may have been saved, so look before you run it again.";
 const EXAMPLE = "SELECT name, live_rows FROM silt.tables ORDER BY 2 DESC LIMIT 10;";
 
 /** In seconds. It is NaN for anything but a date or a timestamp. */
@@ -32,15 +33,22 @@ function chartOf({ columns, rows }) {
   return chart;
 }
 
-function panelsOf(result) {
-  const panel = (title, width, ...content) => element("section", { className: `panel ${width}`, ariaLabel: title }, content);
+function panelsOf(result, heading) {
+  const panel = (title, width, ...content) => element("section", { className: `panel ${width}`, ariaLabel: title }, heading ? element("h3", {}, heading) : [], content);
   const count = (rows) => `${rows.toLocaleString("en")} ${rows === 1 ? "row" : "rows"}`;
   const fate = FATES[result.fate];
   if (!result.columns.length) return [panel("Result", "", note(result.count ? `${fate}: ${count(result.count)}.` : `${fate}.`))];
   const chart = chartOf(result);
   const width = chart && result.columns.length <= 5 ? "half" : "";
-  const table = panel("Result", width, grid(result, "NULL"), note(count(result.rows.length) + (result.fate === "saved" ? "" : ` · ${fate}`)));
+  const shown = result.count !== null ? count(result.rows.length) : result.rows.length ? `First ${count(result.rows.length)}` : "Cut off before its first row";
+  const table = panel("Result", width, grid(result, "NULL"), note(shown + (result.fate === "saved" ? "" : ` · ${fate}`)));
   return chart ? [table, panel("Chart", width, chart)] : [table];
+}
+
+/** Where an error is, in a script that begins on this line of the editor. The server counts whole characters, from 1. */
+function placeOf({ position }, script, firstLine, ended) {
+  if (position) return `Line ${firstLine + [...script].slice(0, position - 1).filter((it) => it === "\n").length}: `;
+  return ended ? `Statement ${ended + 1}: ` : "";
 }
 
 export function editor() {
@@ -60,13 +68,16 @@ export function editor() {
     [start.disabled, stop.disabled, status.textContent, failure.textContent] = [true, false, "Running…", ""];
     panel.parentNode.querySelectorAll(":scope > :not(:first-child)").forEach((old) => old.remove());
     try {
-      const answer = await runScript(text.getSelection() || text.getValue(), stopping.signal);
+      const [script, firstLine] = text.somethingSelected() ? [text.getSelection(), text.getCursor("from").line + 1] : [text.getValue(), 1];
+      const answer = await runScript(script, stopping.signal);
       status.textContent = [`${Math.round(performance.now() - began)} ms`, ...answer.notices].join(" · ");
-      panel.after(...answer.results.filter((result) => result.count !== null || !answer.error).flatMap(panelsOf));
-      if (answer.error) failure.textContent = errorText(answer.error);
+      const shown = answer.results.filter((result) => result.count !== null || !answer.error);
+      panel.after(...shown.flatMap((result, place) => panelsOf(result, shown.length > 2 && `Statement ${place + 1}`)));
+      if (answer.error) failure.textContent = placeOf(answer.error, script, firstLine, shown.length) + errorText(answer.error);
       if (answer.is_cut) failure.textContent = "These are only the first rows. The session was closed there, so the script may not have run to its end, or committed.";
     } catch (error) {
-      [status.textContent, failure.textContent] = ["", error.message];
+      const isUnanswered = !error.wasRefused && !stopping.signal.aborted;
+      [status.textContent, failure.textContent] = ["", isUnanswered ? `The node did not answer this run (${error.message}). ${IN_DOUBT}` : error.message];
     }
     [start.disabled, stop.disabled] = [false, true];
   }

@@ -16,12 +16,18 @@ export const isNumber = (text) => /^-?\d+(\.\d+)?(e[-+]?\d+)?$/.test(text);
 export const isNumberColumn = (rows, place) =>
   rows.some((row) => row[place] !== null) && rows.every((row) => row[place] === null || isNumber(row[place]));
 
+/** Gives each control character that a browser would not draw a picture, which is not copied with the text. */
+function withPictures(text) {
+  const pictured = (control) => element("span", { className: "control", title: String.fromCharCode(0x2400 + control.charCodeAt(0)) }, control);
+  return text.split(/([\0-\x08\x0b-\x1f])/).map((part, place) => (place % 2 ? pictured(part) : part));
+}
+
 /** A value may be text, null or an element. */
 export function grid({ columns, rows }, nullText = "") {
   const classes = columns.map((_, place) => (isNumberColumn(rows, place) ? "number" : ""));
   const cell = (value, place) => {
     const kind = value === null ? "null" : value.length > LONG_TEXT ? "long" : "";
-    return element("td", { className: `${classes[place]} ${kind}` }, value ?? nullText);
+    return element("td", { className: `${classes[place]} ${kind}` }, typeof value === "string" ? withPictures(value) : (value ?? nullText));
   };
   const head = element("tr", {}, columns.map((name, place) => element("th", { className: classes[place] }, name)));
   const body = rows.map((row) => element("tr", {}, row.map(cell)));
@@ -49,10 +55,10 @@ export function button(label, act) {
  */
 export function livePanel(title, width, draw) {
   const [body, problem] = [element("div"), element("p", { className: "error" })];
+  // These three come and go without moving the rows under the pointer.
   const failure = element("p", { className: "error failure", role: "alert" });
-  // These two come and go without moving the rows under the pointer.
   const [held, lacks] = [element("span", { className: "faint" }), element("p", { className: "error" })];
-  const panel = element("section", { className: `panel ${width}`, ariaLabel: title }, element("h2", {}, title, held), problem, failure, body, lacks);
+  const panel = element("section", { className: `panel ${width}`, ariaLabel: title }, element("h2", {}, title, held), problem, body, failure, lacks);
   let [dueAt, isDrawing] = [0, false];
   setInterval(async () => {
     if (isDrawing || performance.now() < dueAt || document.hidden || !panel.offsetParent) return;

@@ -38,6 +38,16 @@ logOut.onclick = () => {
 };
 addEventListener("hashchange", showView);
 
+// One gesture acts once. By a second click or a repeated key, the first may have finished, or another row's button may be in its place.
+function ignoreRepeat(event) {
+  const isSecondClick = event.type === "click" && event.detail > 1 && event.target.closest("button");
+  const isHeldKey = event.repeat && event.key === "Enter" && (event.ctrlKey || event.metaKey || !event.target.closest(".CodeMirror"));
+  if (!isSecondClick && !isHeldKey) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+for (const type of ["click", "keydown"]) addEventListener(type, ignoreRepeat, { capture: true });
+
 // An open cluster lets a role in without a password. A reload keeps the role.
 form.user.value = sessionStorage.user ?? "silt";
 if (location.hash === "#login") form.hidden = false;

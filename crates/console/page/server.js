@@ -7,7 +7,8 @@ let login = { user: "silt", password: "" };
 export async function post(path, body, signal) {
   const headers = { "content-type": "application/json" };
   const reply = await fetch(path, { method: "POST", headers, body: JSON.stringify(body), signal });
-  if (!reply.ok) throw new Error(await reply.text());
+  // Only a request that was turned away is known to have done nothing.
+  if (!reply.ok) throw Object.assign(new Error(await reply.text()), { wasRefused: reply.status < 500 });
   return reply.json();
 }
 

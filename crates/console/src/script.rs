@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio_postgres::error::ErrorPosition;
 use tokio_postgres::{AsyncMessage, Client, Config, NoTls, SimpleQueryMessage};
 use tokio_util::io::InspectReader;
 
@@ -57,6 +58,8 @@ struct ScriptError {
     code: String,
     message: String,
     hint: Option<String>,
+    /// Among the script's characters, from 1.
+    position: Option<u32>,
 }
 
 impl From<tokio_postgres::Error> for ScriptError {
@@ -66,11 +69,16 @@ impl From<tokio_postgres::Error> for ScriptError {
                 code: told.code().code().to_owned(),
                 message: told.message().to_owned(),
                 hint: told.hint().map(str::to_owned),
+                position: match told.position() {
+                    Some(&ErrorPosition::Original(position)) => Some(position),
+                    _ => None,
+                },
             },
             None => Self {
                 code: "08006".to_owned(),
                 message: format!("the session has ended: {error}"),
                 hint: Some(LOST_SESSION_HINT.to_owned()),
+                position: None,
             },
         }
     }

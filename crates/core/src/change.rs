@@ -47,16 +47,17 @@ pub fn key_too_long() -> Error {
 }
 
 /// A tag, a version and two lengths.
-const USUAL_FRAMING_BYTES: usize = 16;
+pub const USUAL_FRAMING_BYTES: usize = 16;
 
-pub(crate) const UPSERT: u8 = 0;
-pub(crate) const DELETE: u8 = 1;
-pub(crate) const MERGE: u8 = 2;
-pub(crate) const HINTED_MERGE: u8 = 3;
-pub(crate) const VERSIONED: u8 = 0x80;
+pub const UPSERT: u8 = 0;
+pub const DELETE: u8 = 1;
+pub const MERGE: u8 = 2;
+pub const HINTED_MERGE: u8 = 3;
+pub const VERSIONED: u8 = 0x80;
 
 impl<'a> Change<'a> {
-    fn encode(&self, out: &mut Vec<u8>) {
+    #[inline]
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         let (tag, fields) = match self.action {
             Action::Upsert { row } => (UPSERT, [Some(row), None, None]),
             Action::Delete => (DELETE, [None; 3]),
@@ -70,8 +71,8 @@ impl<'a> Change<'a> {
         if let Some(version) = self.version {
             varint::put_signed(out, version);
         }
-        for field in fields.into_iter().flatten() {
-            varint::put_bytes(out, field);
+        for field in &fields {
+            field.inspect(|field| varint::put_bytes(out, field));
         }
     }
 
@@ -212,7 +213,11 @@ pub struct BatchBuilder {
 
 impl BatchBuilder {
     pub fn push(&mut self, change: Change<'_>) {
-        self.hashes.extend_from_slice(&KeyHash::of(change.key).0.to_le_bytes());
+        self.push_hashed(KeyHash::of(change.key), change);
+    }
+
+    pub(crate) fn push_hashed(&mut self, hash: KeyHash, change: Change<'_>) {
+        self.hashes.extend_from_slice(&hash.0.to_le_bytes());
         change.encode(&mut self.changes);
     }
 
@@ -224,7 +229,15 @@ impl BatchBuilder {
         self.hashes.len() + self.changes.len()
     }
 
-    pub fn finish(self, table: TableId, schema: SchemaVersion) -> Batch {
+    pub fn reserve(&mut self, change_bytes: usize) {
+        self.changes.reserve(change_bytes);
+    }
+
+    pub fn finish(mut self, table: TableId, schema: SchemaVersion) -> Batch {
+        // Whoever keeps the batch counts only its size.
+        if self.changes.capacity() > 2 * (self.changes.len() + USUAL_FRAMING_BYTES) {
+            self.changes = self.changes.clone();
+        }
         Batch { table, schema, hashes: KeyHashes(self.hashes.into()), changes: self.changes.into() }
     }
 }

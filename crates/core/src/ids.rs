@@ -47,7 +47,11 @@ id! {
     ColumnId(u32)
 }
 id! {
-    /// A sequence within its table. It is drawn at random, so that a transaction can use one that it has yet to commit.
+    /// A counter. It is drawn at random, so that a transaction can use one that it has yet to commit.
+    CounterId(u64)
+}
+id! {
+    /// A [`Sequence`](crate::Sequence). It is drawn at random too.
     SequenceId(u64)
 }
 id! {

@@ -6,7 +6,6 @@
 pub mod access;
 pub mod catalog;
 pub mod change;
-pub mod change_columns;
 pub mod column_type;
 mod constraint;
 pub mod envelope;
@@ -18,6 +17,7 @@ pub mod numeric;
 pub mod object;
 pub mod past;
 pub mod row;
+pub mod row_columns;
 pub mod schema;
 pub mod sequence;
 pub mod settings;
@@ -29,13 +29,13 @@ pub use column_type::{ColumnType, ItemType};
 pub use constraint::{Check, Constraint, ConstraintKind, ForeignKeys};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{
-    ChunkId, ClusterTaskId, ColumnId, Epoch, FileId, JobId, Lsn, NodeName, PartId, Position, SchemaVersion, SequenceId,
-    TableId, TabletId, UnixMillis,
+    ChunkId, ClusterTaskId, ColumnId, CounterId, Epoch, FileId, JobId, Lsn, NodeName, PartId, Position, SchemaVersion,
+    SequenceId, TableId, TabletId, UnixMillis,
 };
 pub use key::{HashRange, KeyHash};
 pub use names::RelationName;
 pub use numeric::Numeric;
 pub use object::{Extent, ObjectName};
-pub use schema::{Column, ColumnDefault, HIDDEN_KEY, Schema};
-pub use sequence::{Sequence, SequenceKind};
+pub use schema::{Column, ColumnDefault, HIDDEN_KEY, Schema, Ttl, marks};
+pub use sequence::{CounterPointer, Sequence, SequenceKind};
 pub use value::{Class, Datum, Value};

@@ -17,6 +17,9 @@
 //! {epoch}/rollups/{hash}/{lsn}/{attempt}-{n}.cells   part of a rollup at a checkpoint; the last part's n is `last`
 //! ```
 //!
+//! `job` is two digits of a hash of the job's number, a hyphen, and the number. S3 divides its rate among ranges of names, and the
+//! newest files would otherwise share one range. Before data version 18 it was the number alone.
+//!
 //! `attempt` is a random number that each attempt draws, so no name is written twice. Every name says which job or
 //! checkpoint may publish the object. Once that job or checkpoint is closed, an object that nothing refers to is garbage,
 //! even if its upload finished later. A [repair](Extent::repair) is the exception: any job may write it, always with the same
@@ -106,15 +109,16 @@ impl ObjectName {
 
     /// The folder of one job's or one load's objects.
     pub fn job_prefix(epoch: Epoch, job: JobId) -> Self {
-        Self(format!("{}/jobs/{:016}", Self::epoch_prefix(epoch), job.0).into())
+        let hash = job.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+        Self(format!("{}/jobs/{hash:02x}-{:016}", Self::epoch_prefix(epoch), job.0).into())
     }
 
     pub fn new(epoch: Epoch, publisher: Publisher, attempt: u64, serial: u32, extension: &str) -> Self {
-        let (folder, number) = match publisher {
-            Publisher::Job(job) => ("jobs", job.0),
-            Publisher::Checkpoint { lsn } => ("checkpoints", lsn.0),
+        let folder = match publisher {
+            Publisher::Job(job) => Self::job_prefix(epoch, job),
+            Publisher::Checkpoint { lsn } => Self::checkpoint_prefix(epoch, lsn),
         };
-        Self(format!("{}/{folder}/{number:016}/{attempt:016x}-{serial}.{extension}", Self::epoch_prefix(epoch)).into())
+        Self(format!("{folder}/{attempt:016x}-{serial}.{extension}").into())
     }
 
     /// The folder of the rollup whose meaning has this hash.
@@ -122,10 +126,11 @@ impl ObjectName {
         Self(format!("{}/rollups/{meaning:032x}", Self::epoch_prefix(epoch)).into())
     }
 
-    /// In such a folder, one of the objects that have the cells at a checkpoint. The last has no serial.
-    pub fn in_rollup(&self, checkpoint: Lsn, attempt: u64, serial: Option<usize>) -> Self {
+    /// In such a folder, one of the objects that have a shard's cells at a checkpoint. The last has no serial.
+    pub fn in_rollup(&self, checkpoint: Lsn, shard: u16, attempt: u64, serial: Option<usize>) -> Self {
+        let shard = if shard == 0 { String::new() } else { format!("{shard}_") };
         let serial = serial.map_or("last".to_owned(), |serial| serial.to_string());
-        Self(format!("{self}/{:016}/{attempt:016x}-{serial}.cells", checkpoint.0).into())
+        Self(format!("{self}/{:016}/{shard}{attempt:016x}-{serial}.cells", checkpoint.0).into())
     }
 
     /// The checkpoint in a name from [`Self::in_rollup`].
@@ -133,6 +138,12 @@ impl ObjectName {
         let mut steps = self.0.split('/');
         steps.nth(1).filter(|&folder| folder == "rollups")?;
         steps.nth(1)?.parse().ok().map(Lsn)
+    }
+
+    /// The shard in such a name. Zero is the whole rollup.
+    pub fn rollup_shard(&self) -> u16 {
+        let file = self.0.rsplit('/').next();
+        file.and_then(|file| file.split_once('_')?.0.parse().ok()).unwrap_or(0)
     }
 
     pub fn ends_rollup(&self) -> bool {
@@ -146,9 +157,13 @@ impl ObjectName {
 
     pub fn publisher(&self) -> Option<Publisher> {
         let mut steps = self.0.split('/').skip(1);
-        match (steps.next()?, steps.next()?.parse().ok()?) {
-            ("jobs", job) => Some(Publisher::Job(JobId(job))),
-            ("checkpoints", lsn) => Some(Publisher::Checkpoint { lsn: Lsn(lsn) }),
+        match (steps.next()?, steps.next()?) {
+            ("jobs", job) => {
+                let is_hash = |text: &str| text.len() == 2 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+                let number = job.split_once('-').filter(|(hash, _)| is_hash(hash)).map_or(job, |(_, number)| number);
+                Some(Publisher::Job(JobId(number.parse().ok()?)))
+            }
+            ("checkpoints", lsn) => Some(Publisher::Checkpoint { lsn: Lsn(lsn.parse().ok()?) }),
             _ => None,
         }
     }
@@ -196,5 +211,21 @@ impl Extent {
     /// Where a job that has found these bytes damaged writes them again. Their own object may have others that are sound.
     pub fn repair(&self) -> ObjectName {
         ObjectName(format!("{}-{}.repair", self.object, self.bytes.start).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn successive_jobs_are_spread_over_the_names_and_each_name_gives_its_job() {
+        let jobs = Vec::from_iter((5000..5032).map(|job| Publisher::Job(JobId(job))));
+        let names = Vec::from_iter(jobs.iter().map(|&job| ObjectName::new(Epoch(1), job, 7, 0, "parquet")));
+        assert!(names.iter().map(ObjectName::publisher).eq(jobs.into_iter().map(Some)));
+        let first_digit = |name: &ObjectName| name.as_str().split_once("/jobs/").unwrap().1.chars().next();
+        assert_eq!(BTreeSet::from_iter(names.iter().map(first_digit)).len(), 16);
     }
 }

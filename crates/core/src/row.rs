@@ -1,7 +1,7 @@
 //! One row as bytes, the way it travels in the log.
 //!
-//! Most writes bring a table only a row or two, for which columnar batches would be nearly all overhead. So the
-//! log carries rows, and the delta turns them into columns as it applies them.
+//! Most writes bring a table only a row or two, for which columnar batches would be nearly all overhead. So a
+//! transaction holds rows, and only a table that has many in one proposal is sent [by column](crate::row_columns).
 //!
 //! ```text
 //! (7, NULL, 'ab')   →   0b010   14   2 'a' 'b'
@@ -11,18 +11,36 @@
 use crate::{Class, Datum, Result, Schema, varint};
 
 /// Appends a row. The values must be in schema order, each null or of its column's class.
+#[inline]
 pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Vec<u8>) {
     let nulls_at = out.len();
     out.resize(nulls_at + values.len().div_ceil(8), 0);
     for (index, value) in values.enumerate() {
-        match value {
-            Datum::Null => out[nulls_at + index / 8] |= 1 << (index % 8),
-            Datum::Int(int) => varint::put_signed(out, int),
-            Datum::Float(float) => out.extend_from_slice(&float.to_le_bytes()),
-            Datum::Decimal(decimal) => out.extend_from_slice(&decimal.to_le_bytes()),
-            Datum::Bytes(bytes) => varint::put_bytes(out, bytes),
-            Datum::Numeric(encoded) => varint::put_bytes(out, encoded.as_bytes()),
-        }
+        append_at(nulls_at, index, value, out);
+    }
+}
+
+/// Replaces `out` with the start of a row of so many columns. Each must then be given to [`append`], in order.
+#[inline]
+pub fn begin(columns: usize, out: &mut Vec<u8>) {
+    out.clear();
+    out.resize(columns.div_ceil(8), 0);
+}
+
+#[inline(always)]
+pub fn append(index: usize, value: Datum<'_>, row: &mut Vec<u8>) {
+    append_at(0, index, value, row);
+}
+
+#[inline(always)]
+fn append_at(nulls_at: usize, index: usize, value: Datum<'_>, out: &mut Vec<u8>) {
+    match value {
+        Datum::Null => out[nulls_at + index / 8] |= 1 << (index % 8),
+        Datum::Int(int) => varint::put_signed(out, int),
+        Datum::Float(float) => out.extend_from_slice(&float.to_le_bytes()),
+        Datum::Decimal(decimal) => out.extend_from_slice(&decimal.to_le_bytes()),
+        Datum::Bytes(bytes) => varint::put_bytes(out, bytes),
+        Datum::Numeric(encoded) => varint::put_bytes(out, encoded.as_bytes()),
     }
 }
 
@@ -36,6 +54,24 @@ pub fn decode<'a>(schema: &Schema, row: &'a [u8], values: &mut Vec<Datum<'a>>) -
     Ok(())
 }
 
+/// The value of the schema's `index`th column.
+pub fn value<'a>(schema: &Schema, row: &'a [u8], index: usize) -> Result<Datum<'a>> {
+    let mut reader = RowReader::new(row, schema.columns.len())?;
+    (0..=index).try_fold(Datum::Null, |_, at| reader.next(at, schema.columns[at].ty.class()))
+}
+
+pub const SHORT_WORD_BYTES: usize = 15;
+
+/// The first `len` of `bytes` as one integer: those bytes, then zeros, then the length. It is quicker if more follow.
+#[inline(always)]
+pub fn short_word(bytes: &[u8], len: usize) -> u128 {
+    let padded = match bytes.first_chunk() {
+        Some(&bytes) => u128::from_le_bytes(bytes) & ((1 << (8 * len)) - 1),
+        None => bytes[..len].iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)),
+    };
+    padded | (len as u128) << (8 * SHORT_WORD_BYTES)
+}
+
 /// A row that is being read, one column after another.
 pub struct RowReader<'a> {
     nulls: &'a [u8],
@@ -46,6 +82,11 @@ impl<'a> RowReader<'a> {
     #[inline]
     pub fn new(mut row: &'a [u8], columns: usize) -> Result<Self> {
         Ok(Self { nulls: varint::take_slice(&mut row, columns.div_ceil(8))?, rest: row })
+    }
+
+    #[inline]
+    pub(crate) fn resume(nulls: &'a [u8], rest: &'a [u8]) -> Self {
+        Self { nulls, rest }
     }
 
     /// The value of the next column, which is the schema's `index`th.

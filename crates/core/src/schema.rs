@@ -5,12 +5,19 @@
 //!
 //! Every table has a key. One that was declared without a primary key has a *hidden key*: one more column, which is always
 //! the last. The columns that users see are therefore a prefix of the schema, and have the same indexes in both.
+//! A mirror from Kafka has [other hidden columns](crate::marks) in that place.
+
+pub mod marks;
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use self::marks::RowMarks;
 use crate::numeric::NumericBytes;
 use crate::{
-    Check, Class, ColumnId, ColumnType, Constraint, ConstraintKind, Datum, SchemaVersion, Sequence, SequenceId, Value,
+    Check, Class, ColumnId, ColumnType, Constraint, ConstraintKind, CounterPointer, Datum, SchemaVersion, Sequence,
+    SequenceId, Value,
 };
 
 /// The name of a hidden key's column. No other column may be given it.
@@ -22,7 +29,9 @@ pub enum ColumnDefault {
     Constant(Value),
     /// SQL such as `now()`, which the transaction manager evaluates.
     Expression(String),
-    Sequence(Sequence),
+    /// Only before data version 18. It is [joined](crate::catalog::Catalog::join_sequences) into a counter before anything reads it.
+    OldSequence(Sequence),
+    Counter(CounterPointer),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +55,9 @@ pub struct Column {
     /// The name of its sequence, unless that is named after the column. It may be given before the column has that default, and outlast it.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub sequence_name: Option<String>,
+    /// The counter that it pointed to until its default was last changed. Read it through `Catalog::former_counter`.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub former_counter: Option<crate::CounterId>,
 }
 
 impl Column {
@@ -63,6 +75,7 @@ impl Column {
             former_scale: 0,
             written_default: None,
             sequence_name: None,
+            former_counter: None,
         }
     }
 
@@ -92,13 +105,17 @@ impl Column {
         if let ColumnDefault::Constant(value) = &self.default {
             self.default = ColumnDefault::Constant(self.widen(from, value.as_datum()).to_value());
         }
-        if let ColumnDefault::Sequence(sequence) = &mut self.default {
+        if let ColumnDefault::OldSequence(sequence) = &mut self.default {
             sequence.widen(from, wider);
         }
     }
 
-    pub fn sequence(&self) -> Option<&Sequence> {
-        if let ColumnDefault::Sequence(sequence) = &self.default { Some(sequence) } else { None }
+    pub fn counter(&self) -> Option<&CounterPointer> {
+        if let ColumnDefault::Counter(pointer) = &self.default { Some(pointer) } else { None }
+    }
+
+    pub fn old_sequence(&self) -> Option<&Sequence> {
+        if let ColumnDefault::OldSequence(sequence) = &self.default { Some(sequence) } else { None }
     }
 }
 
@@ -121,6 +138,28 @@ pub struct Schema {
     /// for an earlier version have missed that, so they must not be converted to this one.
     #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
     pub migrated_in: Option<SchemaVersion>,
+    /// The version that SQL's last `ADD COLUMN` made.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub added_in: Option<SchemaVersion>,
+    /// What `added_in` was before SQL's last `DROP COLUMN`. An `UPDATE` between the two may have moved the dropped column's values
+    /// to the added one. It would have missed the changes that were made for an earlier version and were still uncommitted.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub moved_in: Option<SchemaVersion>,
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub marks: Option<Arc<RowMarks>>,
+    /// Whether `order_by` has ever been set anew. If not, it is also the order of the files that do not say theirs.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub is_reordered: bool,
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub ttl: Option<Ttl>,
+}
+
+/// Rows are deleted once a date or a timestamp of theirs is this old.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ttl {
+    pub column: ColumnId,
+    /// The text of an interval.
+    pub age: String,
 }
 
 impl Schema {
@@ -142,6 +181,11 @@ impl Schema {
             version_column: None,
             constraints: Vec::new(),
             migrated_in: None,
+            added_in: None,
+            moved_in: None,
+            marks: None,
+            is_reordered: false,
+            ttl: None,
         }
     }
 
@@ -157,8 +201,8 @@ impl Schema {
         self.checks().next().is_some()
     }
 
-    pub fn has_sequence(&self, id: SequenceId) -> bool {
-        self.columns.iter().filter_map(Column::sequence).any(|sequence| sequence.id == id)
+    pub fn has_old_sequence(&self, id: SequenceId) -> bool {
+        self.columns.iter().filter_map(Column::old_sequence).any(|sequence| sequence.id == id)
     }
 
     /// Gives a schema that has no key a hidden one. Its files are then sorted by that, which is the order of insertion.
@@ -179,6 +223,7 @@ impl Schema {
         if self.key.contains(&id) || self.version_column == Some(id) {
             return false;
         }
+        self.forget_gaps(id);
         self.columns.retain(|column| column.id != id);
         let uses_it = |check: &Check| check.columns().any(|used| used == id);
         self.constraints.retain(|it| !matches!(&it.kind, ConstraintKind::Check(check) if uses_it(check)));
@@ -193,9 +238,10 @@ impl Schema {
         self.columns.last().is_some_and(|last| last.name == HIDDEN_KEY && self.key == [last.id])
     }
 
-    /// All the columns but a hidden key.
+    /// All the columns but a hidden key, a mark and those that are unshown.
     pub fn visible_columns(&self) -> &[Column] {
-        &self.columns[..self.columns.len() - usize::from(self.has_hidden_key())]
+        let hidden = self.marks.as_ref().map_or_else(|| self.has_hidden_key().into(), |marks| marks.hidden_columns());
+        &self.columns[..self.columns.len() - hidden]
     }
 
     pub fn index_of(&self, id: ColumnId) -> Option<usize> {

@@ -1,13 +1,18 @@
-//! The sequences of `SERIAL` and identity columns.
-//!
-//! A sequence is an arithmetic progression that never changes. The catalog counts how many of its values have been reserved,
-//! and that count only grows, so no value is given twice. To restart a column's numbering, the column gets a new sequence
-//! with a new id. Whatever a node still holds of the old one is then simply never asked for.
+//! How a `SERIAL` or identity column is declared, and how it points to the [counter](crate::catalog::Counter) that gives its values.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, ColumnType, SequenceId, TableId};
+use crate::{ColumnId, ColumnType, CounterId, SequenceId, TableId};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CounterPointer {
+    pub id: CounterId,
+    pub kind: SequenceKind,
+    /// Whether it was copied by a role that did not own the original. It then gives no right to the counter by itself.
+    pub is_guest: bool,
+}
+
+/// The declaration from which a counter is made. Before data version 18 it stayed in its column, and gave the values itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequence {
     pub id: SequenceId,
@@ -19,10 +24,10 @@ pub struct Sequence {
     pub increment: i64,
     pub min: i64,
     pub max: i64,
-    /// The column whose sequence [gives the values instead](crate::catalog::Catalog::lender_of), for as long as it has one.
+    /// Only in older data: the column whose sequence gave the values instead, for as long as it had one.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub lender: Option<(TableId, ColumnId)>,
-    /// The [digest](crate::catalog::Table::name_digest) of the name of the table that it was copied from.
+    /// Only in older data: the digest of the name of the table that it was copied from.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub original: Option<u64>,
 }
@@ -38,25 +43,14 @@ pub enum SequenceKind {
 
 impl Sequence {
     /// The value that follows `ordinal` others, unless the sequence has ended by then.
-    pub fn value(&self, ordinal: u64) -> Option<i64> {
+    pub(crate) fn value(&self, ordinal: u64) -> Option<i64> {
         let value = self.first.checked_add(i128::from(ordinal) * i128::from(self.increment))?;
         i64::try_from(value).ok().filter(|value| (self.min..=self.max).contains(value))
     }
 
     /// Whichever of two values it comes to later.
-    pub fn further(&self, one: i128, other: i128) -> i128 {
+    pub(crate) fn further(&self, one: i128, other: i128) -> i128 {
         if self.increment > 0 { one.max(other) } else { one.min(other) }
-    }
-
-    /// About how many values lie between its limits.
-    pub fn span(&self) -> u64 {
-        self.max.abs_diff(self.min) / self.increment.unsigned_abs()
-    }
-
-    /// How many values it has after the first `ordinal`.
-    pub fn values_after(&self, ordinal: u64) -> u64 {
-        let last = if self.increment > 0 { self.max } else { self.min };
-        self.value(ordinal).map_or(0, |next| (last.abs_diff(next) / self.increment.unsigned_abs()).saturating_add(1))
     }
 
     /// The least and the greatest value of a type, if it can have a sequence.
@@ -76,7 +70,7 @@ impl Sequence {
     }
 
     /// Moves each limit that was only the old type's to that of a wider one.
-    pub fn widen(&mut self, from: ColumnType, to: ColumnType) {
+    pub(crate) fn widen(&mut self, from: ColumnType, to: ColumnType) {
         if let (Some(old), Some(new)) = (Self::limits_of(from), Self::limits_of(to)) {
             self.min = if self.min == old.0 { new.0 } else { self.min };
             self.max = if self.max == old.1 { new.1 } else { self.max };

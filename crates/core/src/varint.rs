@@ -2,8 +2,22 @@
 
 use crate::{Error, Result};
 
-#[inline]
-pub fn put(out: &mut Vec<u8>, mut value: u64) {
+#[inline(always)]
+pub fn put(out: &mut Vec<u8>, value: u64) {
+    if value >> 56 != 0 || out.capacity() - out.len() < 8 {
+        return put_bytewise(out, value);
+    }
+    // As in `take`, there is no branch on the length. Eight bytes are written, and those that are not needed are cut off.
+    let fours = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
+    let pairs = fours & 0x0000_3fff_0000_3fff | (fours & 0x0fff_c000_0fff_c000) << 2;
+    let bytes = pairs & 0x007f_007f_007f_007f | (pairs & 0x3f80_3f80_3f80_3f80) << 1;
+    let last = (bytes | 1).ilog2() / 8;
+    let end = out.len().wrapping_add(last as usize + 1);
+    out.extend_from_slice(&(bytes | 0x8080_8080_8080_8080 & !(u64::MAX << (8 * last))).to_le_bytes());
+    out.truncate(end);
+}
+
+fn put_bytewise(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
         value >>= 7;
@@ -18,7 +32,10 @@ pub fn put_signed(out: &mut Vec<u8>, value: i64) {
 
 #[inline]
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
-    put(out, bytes.len() as u64);
+    match u8::try_from(bytes.len()) {
+        Ok(len @ ..0x80) => out.push(len),
+        _ => put(out, bytes.len() as u64),
+    }
     out.extend_from_slice(bytes);
 }
 
@@ -52,7 +69,12 @@ fn take_bytewise(input: &mut &[u8]) -> Result<u64> {
 
 #[inline]
 pub fn take_signed(input: &mut &[u8]) -> Result<i64> {
-    take(input).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+    take(input).map(unzigzag)
+}
+
+#[inline]
+pub(crate) fn unzigzag(zigzag: u64) -> i64 {
+    (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)
 }
 
 #[inline]
@@ -87,8 +109,10 @@ mod tests {
     proptest! {
         #[test]
         fn an_integer_of_any_length_comes_back_whatever_follows(bits: u64, shift in 0..64, rest: Vec<u8>) {
-            let mut bytes = Vec::new();
+            let (mut bytes, mut bytewise) = (Vec::with_capacity(10), Vec::new());
             put(&mut bytes, bits >> shift);
+            put_bytewise(&mut bytewise, bits >> shift);
+            prop_assert_eq!(&bytes, &bytewise);
             let rest = &rest[..rest.len() % 10];
             let mut input = &[&bytes, rest].concat()[..];
             prop_assert_eq!((take(&mut input), input), (Ok(bits >> shift), rest));

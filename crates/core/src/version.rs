@@ -46,15 +46,16 @@ use crate::{Error, Result};
 ///     It also names the nodes that disagree about the store.
 /// 16. A column may be a plain `NUMERIC`, with a scale for each value.
 ///     The catalog has checks, rollups, sources and kept checkpoints. There are backups.
-/// 17. Not released yet, so its layout may still change.
-pub const DATA_VERSION: u16 = 17;
+/// 17. An entry of a backup says where its author was, and the catalog remembers the checkpoints that a backup may have.
+/// 18. Not released yet, so its layout may still change.
+pub const DATA_VERSION: u16 = 18;
 
 /// The data version of the last release. Layouts up to this one are frozen. A later one is open: `make formats` records it
 /// again at each change, so builds between two releases may not read each other's data.
-pub const RELEASED_DATA_VERSION: u16 = 16;
+pub const RELEASED_DATA_VERSION: u16 = 17;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
-pub const PROTOCOL_VERSION: u16 = 17;
+pub const PROTOCOL_VERSION: u16 = 18;
 
 thread_local! {
     /// Serde has no way to hand context to a nested field. Decoding never yields, so the thread can carry it.

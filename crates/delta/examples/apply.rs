@@ -213,8 +213,18 @@ impl Stream {
                 output: None,
             })));
             let (id, columns, block_bytes) = (FileId { job, serial: 0 }, Vec::new().into(), Default::default());
-            let file =
-                File { id, hashes, rows, footer: None, footer_checksum: 0, block_bytes, index, columns, bitmap: None };
+            let file = File {
+                id,
+                hashes,
+                rows,
+                footer: None,
+                footer_checksum: 0,
+                block_bytes,
+                index,
+                columns,
+                bitmap: None,
+                sorted_by: Vec::new(),
+            };
             let output = Arc::new(JobOutput { files: vec![Arc::new(file)], bitmaps: Vec::new() });
             self.edit(Edit::AnnounceOutput { job, output });
             swaps.push(Edit::Swap { job });

@@ -13,6 +13,7 @@ fn checkpoints() {
     Record::stored("checkpoint")
         .envelope::<Manifest>(checkpoint::FORMAT)
         .envelope::<pack::SpanContents>(pack::FORMAT)
+        .envelope::<bytes::Bytes>(pack::COMPRESSED)
         .check();
 }
 
@@ -25,6 +26,7 @@ fn delta_messages() {
         .request::<Ask<GetTail>>()
         .request::<Ask<GetGrowth>>()
         .request::<Ask<Locate>>()
+        .request::<Ask<Peek>>()
         .request::<Ask<DeletedVersions>>()
         .request::<Ask<GetJobInput>>()
         .request::<Ask<GetMarkers>>()

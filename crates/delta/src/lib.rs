@@ -15,8 +15,10 @@ mod tablet;
 
 pub use self::client::{DeltaClient, DeltaClientSettings, TableChanges, TabletOrigin};
 pub use self::messages::{
-    ChangeStamp, ChunkView, DeadRowsPart, Fetched, JobInput, Location, Marker, PartDeaths, TabletChanges, TabletStats,
-    TabletView, Want,
+    ChangeStamp, ChunkView, DeadRowsPart, Fetched, JobInput, Location, Marker, PartDeaths, PeekedRow, TabletChanges,
+    TabletStats, TabletView, Want,
 };
 pub use self::node::{DeltaNode, FOREGROUND_THREADS, LogFeed, Replay, ReplayedJob};
 pub use self::settings::DeltaSettings;
+// Only the benchmarks in `tools/loops` use these from outside.
+pub use self::tablet::{BatchContext, ChunkMemory, DeltaTablet, SpilledColumns, Tombstones, Write};

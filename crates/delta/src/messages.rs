@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::ColumnStats;
 use silt_core::{
-    ChunkId, ColumnId, ColumnType, Extent, FileId, HashRange, JobId, Lsn, PartId, Position, Result, TabletId,
-    UnixMillis,
+    ChunkId, ColumnId, ColumnType, Extent, FileId, HashRange, JobId, Lsn, PartId, Position, Result, SchemaVersion,
+    TabletId, UnixMillis, Value,
 };
 use silt_host::rpc::{Lane, Request};
 
@@ -164,6 +164,26 @@ pub enum DeadRowsPart {
 /// Where a row is.
 pub type Location = (PartId, Position);
 
+/// A key's row at an LSN that its tablet may have yet to apply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeekedRow {
+    /// One for each column of the schema that was asked for.
+    Values(Vec<Value>),
+    /// The directory is that of its block, as [`Want::PageDirectory`] would give it.
+    InFile { file: FileId, position: Position, page_directory: Option<Bytes> },
+}
+
+impl PeekedRow {
+    pub(crate) fn size_bytes(&self) -> usize {
+        match self {
+            Self::Values(values) => {
+                values.iter().map(|value| size_of::<Value>() + value.as_datum().length_bytes()).sum()
+            }
+            Self::InFile { page_directory, .. } => page_directory.as_ref().map_or(0, Bytes::len),
+        }
+    }
+}
+
 /// Figures for planning. Those of rows are exact at the LSN that was asked for; the others are the latest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TabletStats {
@@ -192,6 +212,8 @@ pub(crate) trait TabletRequest: Serialize + DeserializeOwned + Clone + Send + Sy
     /// Whether the request may take minutes. It is then never repeated, which would double the work, and its caller
     /// must set the timeout.
     const IS_LONG_RUNNING: bool = false;
+    /// Whether a scan asks it. All that is asked at one snapshot then goes first to the same replica.
+    const IS_FOR_SCANS: bool = false;
     type Answer: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -211,10 +233,11 @@ impl<Q: TabletRequest> Request for Ask<Q> {
 }
 
 macro_rules! question {
-    ($question:ty, $method:literal, $lane:ident, $answer:ty) => {
+    ($question:ty, $method:literal, $lane:ident, $answer:ty $(, $flag:ident)?) => {
         impl TabletRequest for $question {
             const METHOD: &'static str = $method;
             const LANE: Lane = Lane::$lane;
+            $(const $flag: bool = true;)?
             type Answer = $answer;
         }
     };
@@ -239,6 +262,14 @@ pub(crate) struct GetGrowth(pub Want);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Locate {
+    pub keys: Vec<Bytes>,
+}
+
+/// Unlike any other question, it is answered once the node has read the log up to `at`, however much of that is applied.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Peek {
+    /// The table's at `at`.
+    pub schema: SchemaVersion,
     pub keys: Vec<Bytes>,
 }
 
@@ -271,11 +302,12 @@ pub(crate) struct GetChanges {
 
 question!(GetChanges, "delta.changes", Bulk, Option<TabletChanges>);
 question!(HasApplied, "delta.reached", Quick, ());
-question!(Describe, "delta.describe", Quick, TabletView);
+question!(Describe, "delta.describe", Quick, TabletView, IS_FOR_SCANS);
 question!(Want, "delta.fetch", Bulk, Fetched);
-question!(GetTail, "delta.tails", Query, Option<Fetched>);
-question!(GetGrowth, "delta.growth", Query, Option<Fetched>);
+question!(GetTail, "delta.tails", Query, Option<Fetched>, IS_FOR_SCANS);
+question!(GetGrowth, "delta.growth", Query, Option<Fetched>, IS_FOR_SCANS);
 question!(Locate, "delta.locate", Quick, Vec<Option<Location>>);
+question!(Peek, "delta.peek", Query, Vec<Option<PeekedRow>>);
 question!(DeletedVersions, "delta.deleted_versions", Quick, Vec<Option<i64>>);
 question!(GetJobInput, "delta.job_input", Quick, (TabletView, Range<u64>));
 question!(GetMarkers, "delta.markers", Bulk, Vec<Marker>);

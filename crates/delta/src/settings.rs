@@ -27,12 +27,16 @@ silt_core::settings! {
         /// Memory for the changes of large transactions that are staged but not yet committed. Beyond it, they spill to
         /// local disk.
         pub staged_memory_bytes: u64 = 512 * MIB,
-        /// Memory for the pages of key indexes, their filters included.
+        /// Memory for the pages of key indexes, their filters included. It gains three eighths of a node's memory beyond 16 GiB.
         pub index_cache_bytes: u64 = GIB,
-        /// How many key indexes are kept open. Any other is opened again when one of its pages is needed.
+        /// A tablet's key indexes are merged once searching them one by one has wasted this fraction of the time that merging takes.
+        /// With zero, they always are.
+        pub merge_indexes_ratio: f64 = 1.0,
+        /// How many key indexes are kept open. Any other is opened again when one of its pages is needed. A node
+        /// that may open over 1,024 files takes a quarter of those, up to 32,768.
         pub max_open_indexes: usize = 256,
         /// Memory for the bitmaps that say which rows of base files are dead. Beyond it, their cold pages go to local
-        /// disk.
+        /// disk. It gains an eighth of a node's memory beyond 16 GiB.
         pub dead_set_bytes: u64 = 256 * MIB,
         /// Memory for columns that were read back from spilled chunks.
         pub spill_cache_bytes: u64 = 256 * MIB,

@@ -15,6 +15,7 @@ use silt_scan::fused::Reuse;
 use silt_scan::warming::WarmingSettings;
 use silt_sql::types::TimeZone;
 
+use crate::receipt::{QueryCost, StatementReceipt};
 use crate::statement::StatementValues;
 
 silt_core::settings! {
@@ -30,6 +31,10 @@ silt_core::settings! {
         pub reuse_bytes: u64 = 256 << 20,
         /// Memory for the rollups of materialized views. A node derives it from `--memory`.
         pub rollup_bytes: u64 = 256 << 20,
+        /// A rollup that is larger than this when it is built, or grows to twice this, is divided among more nodes. A node with over 4 GiB derives it from `--memory`.
+        pub max_rollup_shard_bytes: u64 = 128 << 20,
+        /// A rollup's build moves to a new snapshot after this long, or sooner once a snapshot has ended under it.
+        pub max_rollup_round_time: Duration = Duration::from_secs(600),
         /// A rollup that is this far behind its table, and is not gaining on it, is suspended.
         pub max_rollup_lag: Duration = Duration::from_secs(30),
         /// Silt makes rollups of its own while all rollups together take less than this share of `rollup_bytes`, or twice that with four query nodes or more. Zero turns that off.
@@ -44,6 +49,13 @@ silt_core::settings! {
         pub max_rollup_save_interval: Duration = Duration::from_secs(1800),
         /// Memory for the layouts of joins' small tables that are kept between queries. A node derives it from `--memory`.
         pub layout_bytes: u64 = 128 << 20,
+        /// Memory for the Bloom filters of columns that are often searched for one value. A node derives it from `--memory`.
+        pub bloom_bytes: u64 = 64 << 20,
+        // Off by default. Under the benchmark's stream it took about 15% from a filtered week's tile and nothing from a day's, for
+        // 50 bytes of memory a row: most blocks are rewritten before they have repaid their arranging. Turn it on for a table that
+        // changes slowly, on nodes with memory to spare. See journal/arrangements.md.
+        /// More memory, to keep the columns of often filtered blocks a second time, in the order of the filter's column.
+        pub arrangement_bytes: u64 = 0,
         /// Memory for the plans that are kept between queries. A node derives it from `--memory`.
         pub plan_bytes: u64 = 256 << 20,
         /// How many cores queries use. Zero means all that the process may use. A node allows one for each 128 MiB
@@ -54,9 +66,10 @@ silt_core::settings! {
         /// A query that has had the equivalent of all the node's cores for this long gives way to other queries. Zero means
         /// that no query, connection or role ever does.
         pub demote_after: Duration = Duration::from_millis(250),
-        /// While the cores are fully busy, a large query that would wait longer than this to start is refused. For those that
+        /// While the cores are fully busy, a large query that would wait longer than this to start is refused. That begins only
+        /// once 16 are waiting, or one for each 125 ms of this if that is fewer. For those that
         /// give way to others, the limit is twenty times as long. One that needs the store is also refused if many are waiting
-        /// for that, and one of them has waited this long.
+        /// for that, and one of them has waited this long. While planning and small queries take over half of the cores, any query may be refused.
         pub max_queue_wait: Duration = Duration::from_secs(2),
         /// A query whose client is waiting fails with a retryable error, once it has read no block, made no rows and computed
         /// nothing on any node for this long. Zero means no limit.
@@ -116,6 +129,8 @@ pub struct QuerySettings {
     pub plan_cache_mode: PlanCacheMode,
     /// The most rows in a batch. The engine lowers it for a query whose rows are wide.
     pub batch_rows: usize,
+    /// Whether hash joins shuffle both sides. The engine sets it for a query whose broadcast has proved too large.
+    pub shuffles_joins: bool,
     /// The number that the client knows its connection by.
     pub connection: i32,
     /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
@@ -139,6 +154,12 @@ pub struct QuerySettings {
     /// Where `set_config` notes its changes, if the query may call it.
     #[serde(skip)]
     pub changes: Option<Arc<SettingChanges>>,
+    /// How far behind the sources of its tables may be. Only the coordinator reads it.
+    #[serde(skip)]
+    pub max_source_lag: Option<Duration>,
+    /// That of the client's statement to which it belongs. Only the coordinator has it.
+    #[serde(skip)]
+    pub receipt: Option<Arc<StatementReceipt>>,
     /// Whether the query's rows are to be written. Only planning reads it.
     #[serde(skip)]
     pub is_stored: bool,
@@ -246,6 +267,10 @@ impl QuerySettings {
         own.or_else(|| self.variables.get(name)).map(String::as_str)
     }
 
+    pub fn note_cost(&self, cost: QueryCost) {
+        self.receipt.iter().for_each(|receipt| receipt.add(cost));
+    }
+
     pub fn check_login(&self, access: &Access) -> Result<()> {
         self.login.map_or(Ok(()), |login| access.check_login(login, self.role))
     }
@@ -268,6 +293,7 @@ impl Default for QuerySettings {
             key_filters: true,
             rewrites: true,
             worst_join_sides: false,
+            shuffles_joins: false,
             plan_cache_mode: PlanCacheMode::Auto,
             batch_rows: silt_sql::batch_rows::MAX_BATCH_ROWS,
             connection: 0,
@@ -278,6 +304,8 @@ impl Default for QuerySettings {
             now_micros: None,
             statement: Weak::new(),
             changes: None,
+            max_source_lag: None,
+            receipt: None,
             is_stored: false,
             chooses_rows: false,
         }

@@ -39,7 +39,7 @@ use tokio::sync::MutexGuard;
 use crate::Fence;
 use crate::error::{Doubt, FenceError, FenceResult};
 use crate::listing::{LinePlace, Listing, Listings};
-use crate::rules::{Grounds, Sightings, is_established, judge};
+use crate::rules::{Grounds, Sightings, judge};
 use crate::wholeness::{UNKNOWN_ORIGINAL, check_whole, must_be_whole};
 use crate::witness;
 
@@ -141,7 +141,7 @@ impl Line {
         let catalog = log.latest().catalog;
         let listing = best_listing(&memory.listings, &catalog).await?;
         let records = listing.records.len();
-        if !is_established(records) {
+        if !listing.shows_age() {
             let founded = silt_log::epoch_of(store, catalog.restores()).await?;
             judge(Sightings::Identity { founded, ours: catalog.epoch, records }).map_err(|_| Doubt::Emptied)?;
             // Its line cannot tell how old it is. A copy that was made beside the cluster may have no marks, since each is soon
@@ -224,7 +224,7 @@ impl Line {
         for _ in 0..MAX_ROUNDS {
             let (line, mut ours) = Self::compare(fence).await?;
             // To put the mark in an old copy would make it pass for the store.
-            if !is_established(line.listing.records.len()) || line.proven_mark() + 1 < ours.number {
+            if !line.listing.shows_age() || line.proven_mark() + 1 < ours.number {
                 Self::check_present(fence).await?;
             }
             if line.place().0 == ours.number {
@@ -316,7 +316,7 @@ impl Fence {
 async fn best_listing(listings: &Listings, catalog: &Catalog) -> Result<Listing> {
     let mut best = listings.fresh(catalog).await?;
     for _ in 1..LISTINGS_BELIEVED {
-        if is_established(best.records.len()) && judge(age(&best, catalog)).is_ok() {
+        if best.shows_age() && judge(age(&best, catalog)).is_ok() {
             break;
         }
         best.records.extend(listings.fresh(catalog).await?.records);

@@ -45,6 +45,11 @@ impl Listing {
         self.last_link().map(|(_, later)| later).or(self.records.first().copied())
     }
 
+    /// Records that are not linked may each have strayed here, however many they are.
+    pub fn shows_age(&self) -> bool {
+        self.last_link().is_some()
+    }
+
     fn last_link(&self) -> Option<(LinePlace, LinePlace)> {
         self.records.windows(2).map(|pair| (pair[0], pair[1])).rfind(|&(earlier, later)| is_linked(earlier, later))
     }

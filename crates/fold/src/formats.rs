@@ -3,7 +3,7 @@
 use silt_core::change::Batch;
 use silt_formats::Record;
 
-use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
+use crate::load::{FindDuplicates, FindOldKey, RemoveDuplicates, SEGMENT, WriteFiles};
 use crate::runner::{HasJob, RemakeObjects, RunJob, VerifyObjects};
 
 #[test]
@@ -16,6 +16,7 @@ fn fold_messages() {
         .request::<WriteFiles>()
         .request::<FindDuplicates>()
         .request::<RemoveDuplicates>()
+        .request::<FindOldKey>()
         .envelope::<Batch>(SEGMENT)
         .check();
 }

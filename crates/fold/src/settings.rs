@@ -34,7 +34,7 @@ silt_core::settings! {
         pub min_dead_bytes: u64 = 2 * MIB,
         /// How many files of similar size are merged at once. A row is rewritten about once each time its file grows by
         /// this factor.
-        pub fan_in: usize = 6,
+        pub fan_in: usize = 12,
         /// The target size of a small tablet's files. The target grows with the tablet.
         pub min_file_bytes: u64 = 64 * MIB,
         /// The target size of a large tablet's files.
@@ -148,7 +148,8 @@ silt_core::settings! {
         pub gather_quiet: Duration = Duration::from_secs(2),
         /// While query nodes keep coming or going, the rosters change this often.
         pub gather_timeout: Duration = Duration::from_secs(10),
-        /// How long query nodes may take to load their new shares. After that they are given the work cold.
+        /// How long query nodes may take to load their new shares. After that they are given the work cold, unless their
+        /// memory is still filling by 20 MiB a second.
         pub load_timeout: Duration = Duration::from_secs(120),
         /// How long a query node that is told to stop goes on serving, while others load its share.
         pub leave_timeout: Duration = Duration::from_secs(90),

@@ -25,10 +25,10 @@ mod successor;
 mod table_copy;
 mod transfer;
 
-pub use self::backup::{Backup, BackupEntry, BackupSource, Home, NewSnapshot, Pruned};
+pub use self::backup::{Backup, BackupEntry, BackupSource, DAYS_SPARED, Home, NewSnapshot, Pruned, RunIds};
 pub use self::lost_cluster::LostCluster;
 pub use self::past_catalogs::{PastCatalog, PastCatalogs};
 pub use self::restore_point::RestorePoint;
-pub use self::successor::skipped_values;
+pub use self::successor::with_values_skipped;
 pub use self::table_copy::copy_table;
 pub use self::transfer::ObjectTransfer;

@@ -77,7 +77,9 @@ impl PastCatalogs {
         // The others are weighed again, since the present may have let go of what they shared with it.
         let others = Vec::from_iter(self.kept.lock().iter().map(|it| (it.checkpoint.lsn, it.catalog.clone())));
         let weigh = move || {
-            let catalog = sharing(Arc::unwrap_or_clone(decoded), &now);
+            let mut decoded = Arc::unwrap_or_clone(decoded);
+            decoded.join_sequences();
+            let catalog = sharing(decoded, &now);
             let sizes = BTreeMap::from_iter(others.iter().map(|(lsn, other)| (*lsn, unshared_bytes(other, &now))));
             (unshared_bytes(&catalog, &now), catalog, sizes)
         };

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use silt_core::catalog::{
-    Catalog, Checkpoint, DepartedRows, DepartedTable, HistoryEdit, KeptHistory, LogTime, Role, SnapshotName, Table,
+    Catalog, Checkpoint, Counter, DepartedRows, DepartedTable, HistoryEdit, KeptHistory, LogTime, Role, SnapshotName,
 };
-use silt_core::{Column, Epoch, ObjectName, Sequence};
+use silt_core::{CounterId, Epoch, ObjectName};
 
 use crate::snapshots::Borrower;
 
-/// Values that were handed out after the checkpoint may be known outside. So a sequence skips this share of what it has left.
+/// Values that were handed out after the checkpoint may be known outside. So a counter skips this share of what it has left.
 const SKIPPED_ONE_IN: u64 = 16;
 const MAX_SKIPPED: u64 = 1 << 30;
 /// No restore knows of another from the same backup. So each skips a random part of that share again.
@@ -46,6 +46,9 @@ pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpo
     catalog
         .history
         .apply(checkpoint.lsn, &HistoryEdit::Keep { checkpoint: checkpoint.clone(), taken, next: catalog.next });
+    catalog.join_sequences();
+    let skipped = |(&id, &counter)| (id, with_values_skipped(as_used_now(catalog, id, counter), epoch));
+    catalog.counters.by_id = catalog.counters.by_id.iter().map(skipped).collect();
     let Catalog { pins, open_checkpoint, line, unwitnessed_marks, objectors, retired, .. } = Catalog::new(epoch);
     // A tablet's replicas must be members. New nodes take their names, or are given their tablets.
     let replicas = catalog.members_with(Role::Delta).map(|it| (it.name.clone(), Arc::new(it.without_address())));
@@ -54,11 +57,6 @@ pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpo
         ancestors,
         checkpoint: Some(checkpoint),
         members: replicas.collect(),
-        tables: catalog
-            .tables
-            .values()
-            .map(|table| (table.id, Arc::new(with_values_skipped(table, epoch.0))))
-            .collect(),
         pins,
         open_checkpoint,
         line,
@@ -70,17 +68,17 @@ pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpo
     };
 }
 
-fn with_values_skipped(table: &Table, random: u64) -> Table {
-    let mut reserved = table.reserved.clone();
-    for sequence in table.schema.columns.iter().filter_map(Column::sequence) {
-        let count = reserved.entry(sequence.id).or_default();
-        *count = count.saturating_add(skipped_values(sequence, *count, random));
-    }
-    Table { reserved, ..table.clone() }
+/// A counter with the type of its widest live user. The share of a wider one that is gone would be all that the others have left.
+fn as_used_now(catalog: &Catalog, id: CounterId, mut counter: Counter) -> Counter {
+    let types = catalog.users_of_counter(id).filter_map(|(table, column, _)| Some(table.schema.column(column)?.ty));
+    counter.ty = types.reduce(|one, other| if one.widens_to(other) { other } else { one }).unwrap_or(counter.ty);
+    counter
 }
 
-/// How many values a restored cluster skips of a sequence that had given `count`.
-pub fn skipped_values(sequence: &Sequence, count: u64, random: u64) -> u64 {
-    let share = sequence.values_after(count) / SKIPPED_ONE_IN;
-    share.min(MAX_SKIPPED) + random % share.clamp(1, MAX_SKIPPED_AT_RANDOM)
+/// Where a counter goes on in the restored cluster that has this epoch.
+pub fn with_values_skipped(mut counter: Counter, epoch: Epoch) -> Counter {
+    let share = counter.values_left() / SKIPPED_ONE_IN;
+    let skipped = share.min(MAX_SKIPPED) + epoch.0 % share.clamp(1, MAX_SKIPPED_AT_RANDOM);
+    counter.advance(counter.after(counter.next, skipped));
+    counter
 }

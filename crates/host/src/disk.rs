@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use nix::sys::resource::{Resource, UsageWho, getrlimit, getrusage};
 use nix::sys::statvfs::fstatvfs;
 
 const HEADROOM_BYTES: u64 = 1 << 30;
@@ -35,6 +36,11 @@ pub fn is_behind() -> bool {
     return crate::write_back::is_behind();
     #[cfg(not(target_os = "linux"))]
     false
+}
+
+/// How many files this process may have open, or zero if that is unknown.
+pub fn max_open_files() -> u64 {
+    getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft, _)| soft)
 }
 
 pub fn is_lack_of_room(error: &Error) -> bool {
@@ -98,6 +104,11 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// A count that rises whenever a read of this process has missed the system's cache.
+    fn device_reads(&self) -> u64 {
+        0
+    }
+
     fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
         self.open(name)?.map(|file| file.read_at(0, file.size_bytes()? as usize)).transpose()
     }
@@ -131,6 +142,9 @@ pub trait DiskFile: Send + Sync {
 
     /// Has these bytes sent to the disk by and by, if the file lasts, at a pace that does not hold up a log on the same disk.
     fn write_back_later(&self, _bytes: Range<u64>) {}
+
+    /// Begins to bring these bytes into the system's cache, so that many reads can wait for the device together.
+    fn will_read(&self, _bytes: Range<u64>) {}
 }
 
 /// A real folder.
@@ -197,6 +211,10 @@ impl Disk for Folder {
     fn free_bytes(&self) -> Option<u64> {
         size_and_free_bytes(fs::File::open(&self.0).ok()?).map(|(_, free_bytes)| free_bytes)
     }
+
+    fn device_reads(&self) -> u64 {
+        getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.block_reads() as u64)
+    }
 }
 
 impl DiskFile for fs::File {
@@ -234,6 +252,12 @@ impl DiskFile for fs::File {
         if bytes.end - bytes.start >= WRITE_BACK_BYTES {
             crate::write_back::schedule(self, bytes);
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn will_read(&self, bytes: Range<u64>) {
+        use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_WILLNEED, posix_fadvise};
+        posix_fadvise(self, bytes.start as _, (bytes.end - bytes.start) as _, POSIX_FADV_WILLNEED).ok();
     }
 }
 

@@ -4,6 +4,7 @@
 //! the same code runs as a process on real sockets and disks, or as one of many nodes on a single thread, with
 //! simulated ones and a seed.
 
+mod alarm;
 mod budget;
 mod call_stream;
 pub mod callers;
@@ -14,6 +15,7 @@ mod flight;
 pub mod grpc;
 mod handshakes;
 mod joining;
+pub mod lone_thread;
 pub mod memory;
 mod nameless_file;
 mod priority;
@@ -24,14 +26,16 @@ pub mod sealing;
 pub mod simulated;
 mod spill_calls;
 pub mod stall;
+#[cfg(target_os = "linux")]
+mod thread_time;
 pub mod tls;
 pub mod watch;
-#[cfg(target_os = "linux")]
 mod write_back;
 
 use std::path::Path;
 use std::sync::Arc;
 
+pub use self::alarm::Alarm;
 pub use self::budget::{ByteBudget, Reservation, RoleShares};
 pub use self::clock::Clock;
 pub use self::cores::Cores;
@@ -42,6 +46,7 @@ pub use self::priority::ThreadPriority;
 pub use self::random::Random;
 pub use self::rpc::Rpc;
 pub use self::spill_calls::{PendingCall, PendingCalls};
+pub use self::thread_time::thread_cpu_time;
 
 /// Cheap to clone.
 #[derive(Clone)]

@@ -24,9 +24,12 @@ use serde::de::DeserializeOwned;
 use silt_core::version::{DATA_VERSION, PROTOCOL_VERSION};
 use silt_core::{Epoch, Error, Result};
 
+use crate::lone_thread::step_aside_if;
 use crate::stall::waiting_for;
 
 const USUAL_MESSAGE_BYTES: usize = 120;
+/// Decoding more than this may take milliseconds.
+const LONG_MESSAGE_BYTES: usize = 1 << 20;
 
 pub const PREAMBLE: [u8; 8] = {
     let (data, protocol) = (DATA_VERSION.to_le_bytes(), PROTOCOL_VERSION.to_le_bytes());
@@ -152,7 +155,8 @@ impl Rpc {
         if !reply.starts_with(&PREAMBLE) {
             return Err(CallError::Refused(incompatible(address, Versions::of(&reply))));
         }
-        let reply: Result<R::Reply> = decode(&reply).map_err(|error| CallError::Lost(error.message))?;
+        let reply = step_aside_if(reply.len() > LONG_MESSAGE_BYTES, || decode(&reply));
+        let reply: Result<R::Reply> = reply.map_err(|error| CallError::Lost(error.message))?;
         reply.map_err(CallError::Refused)
     }
 }
@@ -182,7 +186,8 @@ impl Routes {
             calls.increment(1);
             request_bytes.increment(bytes.len() as u64);
             let reply_bytes = reply_bytes.clone();
-            let handling = decode::<(Option<Epoch>, R)>(&bytes).and_then(|(theirs, request)| {
+            let request = step_aside_if(bytes.len() > LONG_MESSAGE_BYTES, || decode::<(Option<Epoch>, R)>(&bytes));
+            let handling = request.and_then(|(theirs, request)| {
                 if let (Some(&ours), Some(theirs)) = (epoch.get(), theirs) {
                     same_epoch(ours, theirs)?;
                 }
@@ -193,7 +198,7 @@ impl Routes {
                     Ok(handling) => handling.await,
                     Err(error) => Err(error),
                 };
-                let reply = encode(&reply, R::LANE);
+                let reply = step_aside_if(R::LANE == Lane::Bulk, || encode(&reply, R::LANE));
                 reply_bytes.increment(reply.len() as u64);
                 reply
             }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{
     Access, AccessEdit, Acl, FutureObjects, Object, Privileges, RoleId, Secret, SqlRole, Verifier, denied,
 };
-use silt_core::catalog::{Catalog, Edit, LineageEdit, refuse_system_schema};
+use silt_core::catalog::{Catalog, Edit, LineageEdit, PolicyEdit, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::no_such_schema;
 use silt_core::{Error, ForeignKeys, RelationName, Result};
@@ -79,6 +79,10 @@ pub enum AccessDdl {
         from: String,
         to: String,
     },
+    /// Takes a role out of every policy.
+    LeavePolicies {
+        name: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,6 +97,7 @@ pub enum RoleOption {
     Name(String),
     SearchPath(Option<String>),
     ForeignKeys(Option<ForeignKeys>),
+    BypassPolicies(bool),
 }
 
 impl AccessDdl {
@@ -110,6 +115,9 @@ impl AccessDdl {
         if let Self::ReassignDeparted { from, to } = self {
             edits.extend(reassign_departed(catalog, actor, from, to)?.map(Edit::Lineage));
         }
+        if let Self::LeavePolicies { name } = self {
+            edits.extend(leave_policies(catalog, actor, catalog.access.id_of(name)?)?);
+        }
         Ok(edits)
     }
 
@@ -120,6 +128,7 @@ impl AccessDdl {
                 check_name(access, name)?;
                 let role = with_options(access, SqlRole::named(name), options)?;
                 check_manages(access, actor, &role)?;
+                check_bypass(access, actor, role.bypasses_policies)?;
                 if access.roles.len() >= MAX_ROLES {
                     return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "there are too many roles"));
                 }
@@ -127,7 +136,7 @@ impl AccessDdl {
             }
             Self::AlterRole { name, options } => alter_role(access, actor, access.id_of(name)?, options),
             Self::DropRole { name, if_exists: true } if access.find(name).is_none() => Ok(Vec::new()),
-            Self::DropRole { name, .. } => drop_role(access, actor, access.id_of(name)?),
+            Self::DropRole { name, .. } => drop_role(catalog, actor, access.id_of(name)?),
             Self::SetMembership { group, member, is_member } => {
                 set_membership(access, actor, access.id_of(group)?, access.id_of(member)?, *is_member)
             }
@@ -171,7 +180,9 @@ impl AccessDdl {
                 access.check_database(actor, Privileges::CREATE)?;
                 Ok(vec![AccessEdit::PutAcl(object, Arc::new(with_owner(acl, owner, *takes_grants)))])
             }
-            Self::NoteRevocation | Self::ReassignDeparted { .. } => Ok(vec![AccessEdit::NoteRevocation]),
+            Self::NoteRevocation | Self::ReassignDeparted { .. } | Self::LeavePolicies { .. } => {
+                Ok(vec![AccessEdit::NoteRevocation])
+            }
             Self::OfferDecoyKey(_) if access.decoy_key.is_some() => Ok(Vec::new()),
             Self::OfferDecoyKey(key) => Ok(vec![AccessEdit::SetDecoyKey(key.clone())]),
         }
@@ -201,7 +212,7 @@ fn some_of(all: Privileges, listed: Option<Privileges>, object: impl std::fmt::D
     }
 }
 
-fn grantee_named(access: &Access, name: &str) -> Result<RoleId> {
+pub(crate) fn grantee_named(access: &Access, name: &str) -> Result<RoleId> {
     if name == PUBLIC { Ok(RoleId::PUBLIC) } else { access.id_of(name) }
 }
 
@@ -244,6 +255,13 @@ fn check_manages(access: &Access, actor: RoleId, role: &SqlRole) -> Result<()> {
     Err(denied(format!("permission denied for role \"{}\": this needs {needed}", role.name)))
 }
 
+fn check_bypass(access: &Access, actor: RoleId, is_changed: bool) -> Result<()> {
+    if is_changed && !access.is_superuser(actor) {
+        return Err(denied("permission denied to change BYPASSRLS: this needs SUPERUSER"));
+    }
+    Ok(())
+}
+
 fn check_name(access: &Access, name: &str) -> Result<()> {
     if access.find(name).is_some() {
         return Err(Error::invalid(SqlState::DUPLICATE_OBJECT, format!("role \"{name}\" already exists")));
@@ -265,6 +283,7 @@ fn with_options(access: &Access, mut role: SqlRole, options: &[RoleOption]) -> R
             RoleOption::Login(on) => role.can_log_in = on,
             RoleOption::CreateRoles(on) => role.can_create_roles = on,
             RoleOption::Inherit(on) => role.inherits = on,
+            RoleOption::BypassPolicies(on) => role.bypasses_policies = on,
             RoleOption::MaxConnections(limit) => role.max_connections = limit,
             RoleOption::MaxStatementTimeout(limit) => role.max_statement_timeout = limit,
             RoleOption::Password(verifier) => role.password = verifier,
@@ -289,6 +308,7 @@ fn alter_role(access: &Access, actor: RoleId, id: RoleId, options: &[RoleOption]
         check_manages(access, actor, old)?;
         check_manages(access, actor, &new)?;
     }
+    check_bypass(access, actor, new.bypasses_policies != old.bypasses_policies)?;
     if new.max_statement_timeout != old.max_statement_timeout && !access.is_superuser(actor) {
         return Err(denied("permission denied to set silt.max_statement_timeout: this needs SUPERUSER"));
     }
@@ -302,7 +322,8 @@ fn alter_role(access: &Access, actor: RoleId, id: RoleId, options: &[RoleOption]
     Ok(vec![AccessEdit::PutRole(id, Arc::new(new))])
 }
 
-fn drop_role(access: &Access, actor: RoleId, id: RoleId) -> Result<Vec<AccessEdit>> {
+fn drop_role(catalog: &Catalog, actor: RoleId, id: RoleId) -> Result<Vec<AccessEdit>> {
+    let access = &*catalog.access;
     let role = &access.roles[&id];
     check_manages(access, actor, role)?;
     if id == actor {
@@ -328,9 +349,26 @@ fn drop_role(access: &Access, actor: RoleId, id: RoleId) -> Result<Vec<AccessEdi
     {
         return Err(in_the_way(format!("it is in the default privileges on {objects}; see DROP OWNED")));
     }
+    if let Some((table, name, _)) = catalog.policies().find(|(.., policy)| policy.roles.contains(&id)) {
+        return Err(in_the_way(format!("policy \"{name}\" on table \"{}\" is for it; see DROP OWNED", table.name)));
+    }
     let members = access.roles.iter().filter(|(_, member)| member.member_of.contains(&id));
     let departures = members.map(|(member, _)| membership_edit(access, id, *member, false));
     Ok(departures.chain([AccessEdit::DropRole(id)]).collect())
+}
+
+/// Takes a role out of every policy, as `DROP OWNED` does. A policy that was for it alone goes.
+fn leave_policies(catalog: &Catalog, actor: RoleId, role: RoleId) -> Result<Vec<Edit>> {
+    let mut edits = Vec::new();
+    for (table, name, policy) in catalog.policies().filter(|(.., policy)| policy.roles.contains(&role)) {
+        catalog.access.check_owner(actor, &Object::Relation(table.name.clone()))?;
+        let mut policy = policy.clone();
+        Arc::make_mut(&mut policy).roles.remove(&role);
+        let name = name.clone();
+        let edit = if policy.roles.is_empty() { PolicyEdit::Drop(name) } else { PolicyEdit::Put(name, policy) };
+        edits.push(Edit::Policy { table: table.id, edit });
+    }
+    Ok(edits)
 }
 
 fn set_membership(

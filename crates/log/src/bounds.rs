@@ -70,7 +70,7 @@ fn default_bytes(column: &Column) -> u64 {
             value_bytes(value) + column.written_default.as_ref().map_or(0, String::len) as u64
         }
         ColumnDefault::Expression(sql) => sql.len() as u64,
-        ColumnDefault::Sequence(_) => 0,
+        ColumnDefault::OldSequence(_) | ColumnDefault::Counter(_) => 0,
     }
 }
 
@@ -184,7 +184,7 @@ impl CommitCost {
         }
         self.visits += match edits.last() {
             _ if matches!(edits.first(), Some(CreateTable { .. })) => catalog.tablets.len(),
-            Some(AlterTable { .. } | TruncateTable { .. } | Annotate { .. }) | None => 0,
+            Some(AlterTable { .. } | TruncateTable { .. } | Annotate { .. } | Counter(_) | Policy { .. }) | None => 0,
             Some(_) => catalog.names.len() / 4,
         } as u64;
         Ok(())
@@ -252,5 +252,14 @@ impl DdlAccount {
 fn definition_bytes(catalog: &Catalog) -> u64 {
     let schemas = catalog.tables.values().map(|table| &table.schema);
     let tables: u64 = schemas.map(|schema| encoded_bytes(schema) + schema.columns.len() as u64 * COLUMN_BYTES).sum();
-    tables + encoded_bytes(&(&catalog.names, &catalog.namespaces, &catalog.annotations, &catalog.access))
+    let policies: u64 = catalog.policies().map(|(_, name, policy)| encoded_bytes(&(name, policy))).sum();
+    tables
+        + policies
+        + encoded_bytes(&(
+            &catalog.counters,
+            &catalog.names,
+            &catalog.namespaces,
+            &catalog.annotations,
+            &catalog.access,
+        ))
 }

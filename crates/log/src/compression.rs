@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use silt_core::{Error, Result};
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::{ZSTD_e_continue, ZSTD_e_end, ZSTD_e_flush};
+use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::{ZSTD_e_end, ZSTD_e_flush};
 use zstd::zstd_safe::{InBuffer, MAGICNUMBER, OutBuffer, compress_bound, get_frame_content_size};
 
 /// The fastest level that codes literals by their frequency.
@@ -41,26 +41,24 @@ impl Compression {
     }
 }
 
-/// Appends one Zstandard frame with all these parts. Each that is long enough gets entropy codes of its own.
-pub(crate) fn compress_blocks(parts: &[Vec<u8>], out: &mut Vec<u8>) {
+/// Appends one Zstandard frame of `plain`, whose parts have these `ends`. Each that is long enough gets entropy codes of its own.
+pub(crate) fn compress_blocks(plain: &[u8], ends: &[usize], out: &mut Vec<u8>) {
+    let mut parts = Vec::new();
+    let mut part_start = 0;
+    for &end in ends {
+        if end - part_start >= MIN_BLOCK_BYTES && end < plain.len() {
+            parts.push(&plain[std::mem::replace(&mut part_start, end)..end]);
+        }
+    }
+    parts.push(&plain[part_start..]);
     out.reserve(parts.iter().map(|part| compress_bound(part.len())).sum());
     let start = out.len();
     let mut out = OutBuffer::around_pos(out, start);
     COMPRESSOR.with_borrow_mut(|compressor| {
         let context = compressor.context_mut();
-        let size_bytes = parts.iter().map(|part| part.len() as u64).sum();
-        context.set_pledged_src_size(Some(size_bytes)).expect("the last frame has ended");
-        let mut block_bytes = 0;
+        context.set_pledged_src_size(Some(plain.len() as u64)).expect("the last frame has ended");
         for (index, part) in parts.iter().enumerate() {
-            block_bytes += part.len();
-            let ending = match parts.get(index + 1) {
-                None => ZSTD_e_end,
-                Some(_) if block_bytes < MIN_BLOCK_BYTES => ZSTD_e_continue,
-                Some(_) => {
-                    block_bytes = 0;
-                    ZSTD_e_flush
-                }
-            };
+            let ending = if index + 1 == parts.len() { ZSTD_e_end } else { ZSTD_e_flush };
             let mut input = InBuffer::around(part);
             let unwritten_bytes = context.compress_stream2(&mut out, &mut input, ending).expect("memory cannot fail");
             assert!(input.pos() == part.len() && (ending != ZSTD_e_end || unwritten_bytes == 0), "there was room");

@@ -33,10 +33,12 @@ pub use self::access::{AccessDdl, PUBLIC, RoleOption};
 pub use self::bounds::check_backfill;
 pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableLock, TaskWorkers};
 pub use self::commit_delay::CommitDelay;
-pub use self::ddl::{Adoption, AdoptionKind, Alteration, Ddl, NamingDdl, Premise, SequenceDdl, open_load};
+pub use self::ddl::{
+    Adoption, AdoptionKind, Alteration, CounterDdl, Ddl, NamingDdl, Premise, SequenceDdl, counter_gone, open_load,
+};
 pub use self::maintenance::{
-    Accepted, FoldEverything, HistoryCommand, JobPlan, LoadCommand, Maintenance, RenewLease, TaskCommand, VacuumTable,
-    WarmOutput,
+    Accepted, ExpiryCommand, FoldEverything, HistoryCommand, JobPlan, LoadCommand, Maintenance, RenewLease,
+    TaskCommand, VacuumTable, WarmOutput,
 };
 pub use self::node::{LogNode, check_store_features, count_restores, epoch_of, put_origin, read_origin};
 pub use self::record::{Feed, FilteredFeed, Record, Step};
@@ -48,6 +50,6 @@ pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
 pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged};
 pub use self::transaction::{
-    CommitRequest, Conflict, Growth, LockId, LockScope, Op, Outcome, ReadSet, ReadSetKind, SourcePosition,
-    SourceProgress, StagingId, sequence_gone, too_busy,
+    CommitRequest, Conflict, CounterValues, Growth, LockId, LockScope, Op, Outcome, ReadSet, ReadSetKind,
+    SourcePosition, SourceProgress, StagingId, too_busy,
 };

@@ -11,7 +11,9 @@ use silt_core::catalog::{
     AutoRollupEdit, BulkLoad, Checkpoint, Edit, File, FoldScope, HeatMap, Job, JobOutput, Member, PoolEdit, PoolName,
     Rosters, TableCopy, TaskClaim,
 };
-use silt_core::{ClusterTaskId, FileId, ForeignKeys, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
+use silt_core::{
+    ClusterTaskId, FileId, ForeignKeys, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId, UnixMillis,
+};
 use silt_host::rpc::Request;
 
 use crate::{DeltaUse, StagingId};
@@ -77,7 +79,7 @@ pub enum Maintenance {
     AddHeat(HeatMap),
     /// Drops these temporary schemas and their tables, because their sessions are over. Other names are passed over.
     DropTemporarySchemas(Vec<String>),
-    /// Reserves the next `count` values of a sequence for the proposer.
+    /// What [`Self::ReserveCounter`] was before data version 18.
     ReserveValues {
         table: TableId,
         sequence: SequenceId,
@@ -118,6 +120,22 @@ pub enum Maintenance {
     SetBacklogged(BTreeSet<TabletId>),
     /// The entry at this LSN, of data version 16, truncated the table and left it empty. It does nothing if the table has been written since.
     NoteLeftEmpty(TableId, Lsn),
+    /// Reserves values for the proposer.
+    ReserveCounter(crate::CounterValues),
+    /// Turns the sequences of older data versions into counters, unless that has been done.
+    JoinSequences,
+    Expiry(ExpiryCommand),
+}
+
+/// A step of [`Expiry`](silt_core::catalog::Expiry).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ExpiryCommand {
+    /// A majority of the log nodes have passed this time. Rows may expire by it if this leaves expiry running.
+    Read { time: UnixMillis, max_jump_ms: u64 },
+    /// Forgets the clocks' last reading, if no table has a `ttl`.
+    Rest,
+    /// `ALTER SYSTEM SET expiry`.
+    Switch(bool),
 }
 
 /// A change to what is [kept of the past](silt_core::catalog::KeptHistory).
@@ -168,6 +186,15 @@ pub enum HistoryCommand {
     Thin,
     /// Comes before an upgraded cluster's first checkpoint.
     NoteUpgrade,
+    /// Says why the departed table with this stand-in cannot be saved, for whoever asks for its rows.
+    NoteDamage {
+        table: TableId,
+        damage: String,
+    },
+    /// Keeps rows of `silt.query_history` in the catalog, by their ids. It is refused if there would be too many.
+    Park(Vec<(i64, Vec<silt_core::Value>)>),
+    /// Says that these rows are now in their table.
+    Unpark(Vec<i64>),
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).
@@ -216,6 +243,12 @@ pub enum LoadCommand {
         table: TableId,
         coordinator: NodeName,
         copy: TableCopy,
+    },
+    /// Begins a bulk load that keeps the table's files. The number of tablets in its terms must be the table's.
+    BeginAppend {
+        table: TableId,
+        coordinator: NodeName,
+        bulk: BulkLoad,
     },
 }
 

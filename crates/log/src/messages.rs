@@ -12,6 +12,7 @@ use silt_core::{ClusterTaskId, Epoch, Lsn, NodeName, Result, TableId, UnixMillis
 use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
+use crate::record::RowForm;
 use crate::record::{PackedRecords, Record};
 use crate::snapshot::{PackedSnapshot, SnapshotUpdate};
 use crate::state_machine::Tenure;
@@ -146,9 +147,9 @@ impl FeedEntries {
         }
     }
 
-    pub fn unpack(&self) -> Result<Vec<Record>> {
+    pub fn unpack(&self, form: RowForm) -> Result<Vec<Record>> {
         match self {
-            Self::Whole(entries) => entries.iter().map(Decided::record).collect(),
+            Self::Whole(entries) => entries.iter().map(|entry| entry.record(form)).collect(),
             Self::Filtered { records, .. } => records.unpack(),
         }
     }
@@ -163,8 +164,8 @@ pub(crate) struct Decided {
 }
 
 impl Decided {
-    pub fn record(&self) -> Result<Record> {
-        self.proposal.record(self.lsn, self.at, &self.decisions)
+    pub fn record(&self, form: RowForm) -> Result<Record> {
+        self.proposal.record(self.lsn, self.at, &self.decisions, form)
     }
 }
 

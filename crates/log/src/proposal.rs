@@ -15,9 +15,11 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::{Batch, Footprint, KeyHashes};
 use silt_core::envelope::{Format, Payload};
+use silt_core::row_columns::ColumnBatch;
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
 
 use crate::compression::Compression;
+use crate::record::RowForm;
 use crate::{
     Accepted, CommitRequest, DeltaReport, Growth, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId,
     Step, body,
@@ -67,6 +69,9 @@ pub(crate) struct Commit {
     /// An entry from before that must be decided as it was then.
     #[serde(deserialize_with = "silt_core::version::since::<17, _, _>")]
     pub keeps_departures: bool,
+    /// Whether fewer edits count as DDL from now on, for [`Op::AssumeCatalog`].
+    #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
+    pub has_more_upkeep: bool,
 }
 
 /// One entry's worth of a staging's batches.
@@ -156,6 +161,7 @@ impl ProposalBuilder {
             Op::Expect(premises) => Op::Expect(premises.clone()),
             Op::ActAs { role, needs } => Op::ActAs { role: *role, needs: needs.clone() },
             &Op::UsedValues { table, sequence, count } => Op::UsedValues { table, sequence, count },
+            &Op::UsedCounter(values) => Op::UsedCounter(values),
             Op::Write(batch) => Op::Write(self.batch_header(batch)),
             Op::Staged { id, void } => Op::Staged { id: *id, void: void.clone() },
         });
@@ -166,6 +172,7 @@ impl ProposalBuilder {
             is_bounded: true,
             growth: transaction.growth,
             keeps_departures: true,
+            has_more_upkeep: true,
         }
     }
 
@@ -199,21 +206,28 @@ impl Proposal {
         (self.header.len() + self.body.len()) as u64
     }
 
-    pub fn record(&self, lsn: Lsn, at: UnixMillis, decisions: &[Decision]) -> Result<Record> {
+    pub fn record(&self, lsn: Lsn, at: UnixMillis, decisions: &[Decision], form: RowForm) -> Result<Record> {
         let command = self.header()?.command;
         let batches = self.batches(&command)?;
         let missing = || Error::corrupt(format!("entry {lsn} lacks a batch"));
         let numbered = |range: Range<u32>| batches.get(range.start as usize..range.end as usize).ok_or_else(missing);
+        let write = |batch: ColumnBatch| match form {
+            RowForm::AsSent if batch.columns.is_some() => Step::WriteColumns(batch),
+            _ => Step::Write(batch.into()),
+        };
         let mut steps = Vec::with_capacity(batches.len());
         for decision in decisions {
             match decision.clone() {
                 Decision::Edit(edit) => steps.push(Step::Edit(edit)),
-                Decision::Write(range) => steps.extend(numbered(range)?.iter().cloned().map(Step::Write)),
+                Decision::Write(range) => steps.extend(numbered(range)?.iter().cloned().map(write)),
                 Decision::WriteTo { batch, table } => {
-                    let batch = batches.get(batch as usize).ok_or_else(missing)?;
-                    steps.push(Step::Write(Batch { table, ..batch.clone() }));
+                    let mut batch = batches.get(batch as usize).ok_or_else(missing)?.clone();
+                    batch.outline.table = table;
+                    steps.push(write(batch));
                 }
-                Decision::Stage(id) => steps.extend(batches.iter().cloned().map(|batch| Step::Stage { id, batch })),
+                Decision::Stage(id) => {
+                    steps.extend(batches.iter().cloned().map(|batch| Step::Stage { id, batch: batch.into() }))
+                }
                 Decision::CommitStaged { id, table, void } => steps.push(Step::CommitStaged { id, table, void }),
                 Decision::AbortStaged(id) => steps.push(Step::AbortStaged { id }),
             }
@@ -221,16 +235,13 @@ impl Proposal {
         Ok(Record { lsn, at, steps, is_bounded: command.commits().iter().all(|commit| commit.is_bounded) })
     }
 
-    fn batches(&self, command: &Command) -> Result<Vec<Batch>> {
-        let sizes_bytes = Vec::from_iter(command.batch_headers().map(|header| header.changes_bytes as usize));
-        let mut changes = body::unpack(&self.body, &sizes_bytes).map_err(|error| error.context("a proposal's body"))?;
-        let batch = |batch_header: &BatchHeader| Batch {
-            table: batch_header.table,
-            schema: batch_header.schema,
-            hashes: batch_header.hashes.clone(),
-            changes: changes.split_to(batch_header.changes_bytes as usize),
+    fn batches(&self, command: &Command) -> Result<Vec<ColumnBatch>> {
+        let empty = |BatchHeader { table, schema, hashes, changes_bytes, .. }: &BatchHeader| {
+            let batch = Batch { table: *table, schema: *schema, hashes: hashes.clone(), changes: Bytes::new() };
+            (batch, *changes_bytes as usize)
         };
-        Ok(command.batch_headers().map(batch).collect())
+        let batches = command.batch_headers().map(empty).collect();
+        body::unpack(&self.body, batches).map_err(|error| error.context("a proposal's body"))
     }
 }
 

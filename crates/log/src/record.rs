@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::Edit;
 use silt_core::change::Batch;
 use silt_core::envelope::Format;
+use silt_core::row_columns::ColumnBatch;
 use silt_core::{Lsn, Result, TableId, UnixMillis};
 
 use crate::StagingId;
@@ -32,6 +33,7 @@ impl Record {
     pub fn change_bytes(&self) -> u64 {
         let size_bytes = |step: &Step| match step {
             Step::Write(batch) | Step::Stage { batch, .. } => batch.size_bytes() as u64,
+            Step::WriteColumns(batch) => batch.size_bytes as u64,
             _ => 0,
         };
         self.steps.iter().map(size_bytes).sum()
@@ -76,6 +78,15 @@ pub enum Step {
     AbortStaged {
         id: StagingId,
     },
+    /// A write whose rows are still in the columns that they came in. Only a reader that asks for [`RowForm::AsSent`] gets any.
+    WriteColumns(ColumnBatch),
+}
+
+/// How a reader of the log wants the rows of writes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum RowForm {
+    Rows,
+    AsSent,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -2,7 +2,7 @@
 //! depends on it.
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Member;
+use silt_core::catalog::{Catalog, DatabaseSource, Member};
 use silt_core::{ClusterTaskId, JobId, Lsn, NodeName, TableId, TabletId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,6 +15,10 @@ pub struct Report {
     pub ended_pins: Vec<Lsn>,
     /// From a log node: a client that reaches it has just said that it cannot reach the leader.
     pub hears_stranded: bool,
+    /// From a log node: a number that its process has drawn, which is on no disk. So no image of the node has it.
+    pub run: Option<u64>,
+    /// From a log node: its wall clock.
+    pub clock: Option<UnixMillis>,
     /// Queries that are waiting for a core.
     pub load: u32,
     /// The few tables for which its open transactions hold the most changes, and how many.
@@ -46,6 +50,8 @@ impl Report {
             oldest_pinned: None,
             ended_pins: Vec::new(),
             hears_stranded: false,
+            run: None,
+            clock: None,
             load: 0,
             incoming: Vec::new(),
             loads: Vec::new(),
@@ -140,6 +146,16 @@ pub struct MirrorProgress {
     pub rows_copied: u64,
 }
 
+impl Reports {
+    /// How far a source has got, as the node that runs it last said.
+    pub fn progress_of(&self, source: &DatabaseSource, catalog: &Catalog) -> MirrorProgress {
+        let node = catalog.tasks.by_id.get(&source.task).and_then(|task| task.node.as_ref());
+        let mut told = self.members.iter().filter(|it| Some(&it.member.name) == node).flat_map(|it| &it.mirrors);
+        let told = told.find(|(task, _)| *task == source.task).map(|(_, told)| *told).unwrap_or_default();
+        MirrorProgress { current_at: told.current_at.max(source.current_at), ..told }
+    }
+}
+
 impl MirrorProgress {
     pub fn lag_seconds(&self, now_micros: i64) -> Option<f64> {
         self.current_at.map(|at| (now_micros / 1000 - at.0 as i64).max(0) as f64 / 1000.0)
@@ -194,6 +210,8 @@ pub struct CacheReport {
     pub working_set_bytes: u64,
     /// The latest version of the rosters under which it has loaded its share.
     pub loaded: u64,
+    /// Whether it is loading a share, and the hottest blocks of that are still filling its memory at a fair speed.
+    pub is_filling: bool,
 }
 
 /// How far a delta node has got with the log, and whether it is getting anywhere.

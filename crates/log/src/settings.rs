@@ -17,7 +17,8 @@ silt_core::settings! {
         pub raft_heartbeat_interval: Duration = Duration::from_millis(100),
         /// The log nodes replace a leader that has been silent for a little over this long, and a dead one at once.
         pub election_timeout: Duration = Duration::from_millis(800),
-        /// A leader steps down when its disk is this far behind the disks of a majority.
+        /// A leader steps down when its disk is this far behind the disks of a majority. It also does if, for three times as
+        /// long, it is steadily a twentieth as far behind and four times as slow.
         pub max_disk_lag: Duration = Duration::from_secs(1),
         /// Once a log node has been away for this long, the others can restart without it, one at a time.
         pub pledge_after: Duration = Duration::from_secs(20),
@@ -28,6 +29,10 @@ silt_core::settings! {
         /// How long a request to the log is retried while there is no leader.
         pub request_timeout: Duration = Duration::from_secs(10),
 
+        // More raise the rate that the leader can take, if its one thread is always busy, as it may be with TLS at hundreds of
+        // megabytes a second. They cost more CPU at any lower rate: journal/one-round-for-a-beat.md.
+        /// How many threads of a log node carry its messages and decide its entries. Others write to its disk.
+        pub threads: usize = 1,
         /// How long a commit may wait for others to share its entry of the log (group commit). A
         /// connection that sends statements back to back does not wait.
         pub commit_delay: Duration = Duration::from_millis(4),

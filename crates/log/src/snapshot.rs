@@ -32,6 +32,11 @@ impl Snapshot {
         changed(&earlier.last_writes, &self.last_writes)
     }
 
+    /// The same for the tables that have come, gone or changed in the catalog.
+    pub fn tables_changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = TableId> {
+        changed(&earlier.catalog.tables, &self.catalog.tables)
+    }
+
     /// The same for the tablets that have come, gone or changed in the catalog.
     pub fn tablets_changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = TabletId> {
         changed(&earlier.catalog.tablets, &self.catalog.tablets)
@@ -66,6 +71,11 @@ impl Snapshot {
             }
         }
     }
+}
+
+/// A whole catalog may have gigabytes.
+fn serialize_aside<S: serde::Serializer>(catalog: &Arc<Catalog>, to: S) -> std::result::Result<S::Ok, S::Error> {
+    silt_host::lone_thread::step_aside(|| catalog.serialize(to))
 }
 
 fn changed<'a, K: Ord + Copy, V: PartialEq>(old: &'a OrdMap<K, V>, new: &'a OrdMap<K, V>) -> impl Iterator<Item = K> {
@@ -131,7 +141,7 @@ impl PackedSnapshot {
 pub(crate) enum CatalogUpdate {
     Edits(Vec<(Lsn, Edit)>),
     /// The whole catalog, for a client that has none, or is too far behind to be sent edits.
-    Whole(Arc<Catalog>),
+    Whole(#[serde(serialize_with = "serialize_aside")] Arc<Catalog>),
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::catalog::TaskClaim;
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::envelope::encoded_bytes;
-use silt_core::{ClusterTaskId, Error, JobId, Lsn, SequenceId, TableId};
+use silt_core::{ClusterTaskId, CounterId, Error, JobId, Lsn, SequenceId, TableId};
 
 use crate::{CommitDelay, Ddl, Premise};
 
@@ -77,8 +77,7 @@ pub enum Op<B = Batch> {
         role: RoleId,
         needs: Vec<(TableId, Privileges)>,
     },
-    /// Reserves the first `count` values of a sequence that this transaction has created, and has used. It comes after the
-    /// DDL, and does nothing if the sequence is gone again.
+    /// What [`Self::UsedCounter`] was before data version 18.
     UsedValues {
         table: TableId,
         sequence: SequenceId,
@@ -101,6 +100,18 @@ pub enum Op<B = Batch> {
     /// Refuses the transaction if there has been any DDL after this LSN. Its writer took no snapshot, and used the catalog of
     /// that LSN. It comes before all else.
     AssumeCatalog(Lsn),
+    /// Reserves what the transaction has used of a run that it began itself. It comes after the DDL, and does nothing if the run
+    /// is over again.
+    UsedCounter(CounterValues),
+}
+
+/// The next `count` values of one run of a counter that do not lie before `floor`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CounterValues {
+    pub id: CounterId,
+    pub run: u64,
+    pub floor: i128,
+    pub count: u64,
 }
 
 impl From<Ddl> for Op {
@@ -188,11 +199,6 @@ pub struct StagingId(pub u64);
 /// Names a [`TableLock`](crate::TableLock) that the leader has granted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockId(pub u64);
-
-/// The error of a reservation of values from a sequence that has been restarted or dropped.
-pub fn sequence_gone() -> Error {
-    Error::retry("the table was altered meanwhile; nothing was written")
-}
 
 /// The error of a write that was queued for too long, although the log is healthy.
 pub fn too_busy() -> Error {

@@ -8,6 +8,7 @@ use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{
     DataType, Decimal128Type, Field, Int32Type, Int64Type, Schema, TimestampMicrosecondType,
 };
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, Result, exec_err};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use itertools::{Itertools, izip};
@@ -90,18 +91,38 @@ impl CellReader<'_> {
 
 /// Whether an expression means the same to the reader as to the rollup, which has the default settings.
 pub(crate) fn means_the_same(expr: &Expr, schema: &DFSchema, zone: &TimeZone) -> bool {
-    let differs = |part: &Expr| {
+    let differs = |part: &Expr| -> Result<bool> {
         let ty = part.get_type(schema)?;
         let is_parsed = (ty.is_string() || ty.is_nested()) && part.as_literal().is_none();
         Ok((!zone.is_utc() && (is_zoned(&ty) || ty.is_nested()))
             || (zone.date_order != DateOrder::default() && is_parsed))
     };
+    // What goes into a call that names its zone is looked at by itself.
+    let has_difference = |root: &Expr| {
+        let found = root.apply(|part| {
+            Ok(if differs(part)? {
+                TreeNodeRecursion::Stop
+            } else if names_its_zone(part) {
+                TreeNodeRecursion::Jump
+            } else {
+                TreeNodeRecursion::Continue
+            })
+        });
+        found.map(|found| found == TreeNodeRecursion::Stop)
+    };
     let uses_settings = |part: &Expr| match part {
+        _ if names_its_zone(part) => Ok(false),
         Expr::BinaryExpr(both) if both.op.supports_propagation() || both.op.is_logic_operator() => Ok(false),
-        Expr::BinaryExpr(_) | Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_) => part.exists(differs),
+        Expr::BinaryExpr(_) | Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_) => has_difference(part),
         _ => Ok(false),
     };
     (zone.is_utc() && zone.date_order == DateOrder::default()) || matches!(expr.exists(uses_settings), Ok(false))
+}
+
+/// Whether it is `AT TIME ZONE`, or a `date_trunc` that is given a zone. Neither reads the session's.
+fn names_its_zone(expr: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = expr else { return false };
+    call.name().starts_with("timezone(") || (call.name().starts_with("date_trunc(") && call.args.len() == 3)
 }
 
 impl Grouped for CellReader<'_> {

@@ -60,6 +60,8 @@ pub struct ChosenPieces {
     pub(crate) cost: u64,
     /// Whether some slice has only the values past a threshold, and so may turn out not to be enough.
     pub has_thresholds: bool,
+    /// How much less it costs than a scan. That is worked out only if it reads one of Silt's own rollups.
+    pub saved: u64,
 }
 
 pub enum Piece {
@@ -103,6 +105,14 @@ impl Piece {
 }
 
 impl ChosenPieces {
+    /// The name of each slice's rollup, if Silt made that by itself.
+    pub fn automatic_rollups(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.pieces.iter().filter_map(|piece| match piece {
+            Piece::Slice(RollupSlice { rollup: (name, rollup), .. }) if rollup.is_automatic() => Some(name),
+            _ => None,
+        })
+    }
+
     pub(crate) fn and(mut self, other: Self) -> Self {
         self.pieces.extend(other.pieces);
         let has_thresholds = self.has_thresholds || other.has_thresholds;
@@ -212,7 +222,7 @@ impl<'a> PieceChooser<'a> {
             + if has_thresholds { self.rows_in(&region) / READS_PER_MISSED_THRESHOLD } else { 0 };
         let slice =
             RollupSlice { rollup: NamedRollup::clone(rollup), branch, fit: Arc::clone(fit), request, region, cells };
-        Some((ChosenPieces { pieces: vec![Piece::Slice(slice)], cost, has_thresholds }, rests))
+        Some((ChosenPieces { pieces: vec![Piece::Slice(slice)], cost, has_thresholds, saved: 0 }, rests))
     }
 
     fn edge_of(&self, region: &[ValueSpan], branch: usize) -> ChosenPieces {
@@ -223,7 +233,7 @@ impl<'a> PieceChooser<'a> {
                 edge.ends.extend(end);
             }
         }
-        ChosenPieces { pieces: vec![Piece::Edge(edge)], cost: self.edge_cost(region), has_thresholds: false }
+        ChosenPieces { pieces: vec![Piece::Edge(edge)], cost: self.edge_cost(region), ..ChosenPieces::default() }
     }
 
     /// Whether to scan instead. `counts_all` says that the query only counts the table's rows, which a scan does without reading them.
@@ -232,6 +242,10 @@ impl<'a> PieceChooser<'a> {
         choice.cost >= SCAN_START_COST
             && self.table_rows() > FEW_ROWS
             && choice.cost >= scanned() + SCAN_START_COST - SLICE_START_COST
+    }
+
+    pub fn saving_of(&self, choice: &ChosenPieces) -> u64 {
+        (self.rows_scanned() + SCAN_START_COST).saturating_sub(choice.cost)
     }
 
     pub fn rows_scanned(&self) -> u64 {

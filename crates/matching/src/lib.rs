@@ -61,5 +61,5 @@ pub use self::choice::{
 pub use self::file_ranges::FileRanges;
 pub use self::leaf::{SubtotalsExec, SubtotalsTable};
 pub use self::matches::{MatchedAggregate, Matches};
-pub use self::view::{cannot_keep, period_of, rollups_of_view};
+pub use self::view::{ViewRollups, cannot_keep, period_of, rollups_of_view};
 pub use self::wanted::{BUCKET_UNITS, Expense, RollupDesign, WantedRollup};

@@ -228,7 +228,10 @@ impl MatchedAggregate {
             self.split.rows.conditions.is_empty() && self.split.subtotals.iter().all(|it| it.expr == every_row());
         let apart = (1..self.narrowest.end).map(for_branch).reduce(|a, b| Some(a?.and(b?))).flatten();
         let cheapest = for_branch(0).into_iter().chain(apart).filter_map(with_groups).min_by_key(|choice| choice.cost);
-        let choice = cheapest.filter(|choice| !chooser.prefers_scan(choice, counts_all));
+        let mut choice = cheapest.filter(|choice| !chooser.prefers_scan(choice, counts_all));
+        if let Some(choice) = choice.as_mut().filter(|it| !counts_all && it.automatic_rollups().next().is_some()) {
+            choice.saved = chooser.saving_of(choice);
+        }
         if let Some(learn) = learn.filter(|_| !counts_all)
             && choice.as_ref().map_or_else(|| chooser.rows_scanned(), |choice| choice.cost) >= DEAR_COST
         {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, JoinType, Result, TableReference};
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection, TableScan, ident};
+use datafusion::logical_expr::{Expr, Filter, Join, Limit, LogicalPlan, Projection, TableScan, ident};
 use silt_sql::plan_walk::Walk;
 
 /// Nested projections can double an expression's size at each level.
@@ -44,6 +44,8 @@ impl TableRows {
                 Some((Self { scan: scan.clone(), schema, conditions: Vec::new(), steps: Vec::new() }, columns))
             }
             LogicalPlan::SubqueryAlias(alias) => Self::of(&alias.input, scan),
+            // This is a security barrier. The steps keep their order, and an error in the subtotals only makes the query scan.
+            LogicalPlan::Limit(Limit { skip: None, fetch: None, input }) => Self::of(input, scan),
             LogicalPlan::Projection(Projection { expr, input, .. }) => {
                 let (rows, columns) = Self::of(input, scan)?;
                 Some((rows, expr.iter().map(|it| expanded(it, input.schema(), &columns)).collect::<Option<_>>()?))
@@ -117,7 +119,7 @@ pub(crate) fn scans_under(plan: &LogicalPlan) -> Vec<&TableScan> {
     use LogicalPlan::*;
     match plan {
         TableScan(scan) => vec![scan],
-        SubqueryAlias(_) | Projection(_) | Filter(_) | Join(_) => {
+        SubqueryAlias(_) | Projection(_) | Filter(_) | Join(_) | Limit(_) => {
             plan.inputs().into_iter().flat_map(scans_under).collect()
         }
         _ => Vec::new(),

@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result as DataFusionResult};
 use datafusion::logical_expr::execution_props::ExecutionProps;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, TableScan, Volatility, lit};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, TableScan, Volatility, lit};
 use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::{Error, Result};
@@ -28,6 +29,12 @@ const BUCKETS_PER_PERIOD: i64 = 24;
 /// The catalog's entry for the table that a scan reads.
 type TableOf<'a> = &'a dyn Fn(&TableScan) -> Option<Arc<Table>>;
 
+pub struct ViewRollups {
+    pub definitions: Vec<RollupDefinition>,
+    /// The columns of which they keep each value in each of the view's groups, so that a read costs more than its groups.
+    pub itemized: Vec<String>,
+}
+
 pub fn cannot_keep(reason: impl std::fmt::Display) -> Error {
     Error::unsupported(format!("this materialized view cannot be kept exact: {reason}"))
         .with_hint("CREATE VIEW takes any query, and computes it each time that it is read.")
@@ -40,7 +47,7 @@ pub fn rollups_of_view(
     table_of: TableOf<'_>,
     optimise: &dyn Fn(LogicalPlan) -> DataFusionResult<LogicalPlan>,
     properties: &ExecutionProps,
-) -> Result<Vec<RollupDefinition>> {
+) -> Result<ViewRollups> {
     let aggregate = aggregate_of(view)?;
     // The operands are optimised as a query's would be, but without the aggregate, which the optimiser might take apart.
     let mut exprs = aggregate.group_expr.iter().chain(&aggregate.aggr_expr).cloned().map(unaliased).collect_vec();
@@ -52,7 +59,8 @@ pub fn rollups_of_view(
     if matches!(inputs, LogicalPlan::EmptyRelation(_)) {
         let table =
             scans_under(&aggregate.input).into_iter().find_map(table_of).ok_or_else(|| cannot_keep(NOT_A_TABLE))?;
-        return Ok(vec![define(&table, RollupShape { conditions: vec![lit(false)], ..Default::default() })?]);
+        let empty = define(&table, RollupShape { conditions: vec![lit(false)], ..Default::default() })?;
+        return Ok(ViewRollups { definitions: vec![empty], itemized: Vec::new() });
     }
     let ways = scans_under(&inputs).into_iter().filter_map(|scan| table_of(scan).zip(TableRows::of(&inputs, scan)));
     let ways = ways.collect_vec();
@@ -69,7 +77,8 @@ pub fn rollups_of_view(
                 shapes.push(shape);
             }
         }
-        shapes.into_iter().map(|shape| define(&table, shape)).collect::<Result<Vec<_>>>()
+        let definitions = shapes.into_iter().map(|shape| define(&table, shape)).collect::<Result<_>>()?;
+        Ok(ViewRollups { definitions, itemized: itemized(&split, &exprs[..aggregate.group_expr.len()]) })
     };
     let joins_by = |rows: &TableRows, keys| rows.steps.iter().all(|step| has_one_partner(step, table_of, keys));
     let (certain, others): (Vec<_>, Vec<_>) =
@@ -77,6 +86,26 @@ pub fn rollups_of_view(
     let possible = others.into_iter().filter(|(_, (rows, _))| joins_by(rows, Keys::YetToCome));
     let kept = certain.into_iter().next().map(keep).or_else(|| possible.map(keep).find_or_first(Result::is_ok));
     kept.unwrap_or_else(|| Err(cannot_keep("its table may be joined to others only by their whole primary keys")))
+}
+
+/// The columns of distinct counts and extremes, and those that only a join needs as keys.
+fn itemized(split: &SplitAggregate, groups: &[Expr]) -> Vec<String> {
+    let grouped = groups.iter().flat_map(Expr::column_refs).collect_vec();
+    let mut names = Vec::new();
+    for Subtotal { kind, expr } in &split.subtotals {
+        let is_key = match kind {
+            SubtotalKind::Additive(_) => continue,
+            SubtotalKind::Key => true,
+            SubtotalKind::Extreme(function) => function.name() == "first_value",
+            SubtotalKind::Distinct => false,
+        };
+        let value = if is_key { expr } else { unguarded(expr).0 };
+        if value.get_type(&split.rows.schema).is_ok_and(|ty| ty != DataType::Boolean) {
+            let columns = value.column_refs().into_iter().filter(|column| !is_key || !grouped.contains(column));
+            names.extend(columns.map(|column| column.name.clone()));
+        }
+    }
+    names.into_iter().sorted().dedup().collect()
 }
 
 /// Keys only say which table is worth a rollup. No answer depends on them, and the choice is made again when they change.

@@ -170,6 +170,11 @@ impl WantedRollup {
         sliced.chain(self.time.iter().map(|(column, _)| column)).chain(&self.ranged).chain(others).unique().join(",")
     }
 
+    /// How many counts and sums it has.
+    pub fn measures(&self) -> usize {
+        self.counts.len() + self.sums.len()
+    }
+
     pub fn is_sliced(&self) -> bool {
         !self.sliced.is_empty()
     }

@@ -12,6 +12,7 @@ mod console;
 mod credentials;
 pub mod memory;
 mod node_metrics;
+mod own_thread;
 mod roles;
 mod serving;
 pub mod settings;

@@ -150,16 +150,20 @@ impl Node {
             |transaction, ddl| silt_statements::apply_ddl(transaction, ddl).boxed();
         let sources = silt_source::serve(&mut workers, transactions.clone(), resources.source_keys, alter_table);
         let keeping_rollups = engine.clone().keep_rollups(fleet.clone(), routes);
+        let keeping_summaries = engine.keep_summaries();
         let watching_zones = fleet.clone().watch_other_zones();
         let advice = engine.clone().advise(self.host.clock.clone());
+        let expiring = silt_statements::keep_expiring(transactions.clone(), me.name.clone()).boxed();
         let running = async move {
             tokio::select! {
                 biased;
                 never = reader.sweep() => never,
                 never = keeping_rollups => never,
+                never = keeping_summaries => never,
                 never = advice => never,
                 never = watching_zones => never,
                 never = sources => never,
+                never = expiring => never,
                 never = log.keep_running_tasks(&me, workers) => never,
             }
         };
@@ -186,6 +190,6 @@ impl Node {
     }
 
     fn delta_client(&self) -> DeltaClient {
-        DeltaClient::new(&self.host, self.settings.delta_client.clone())
+        DeltaClient::in_zone(&self.host, self.settings.delta_client.clone(), self.member.zone.clone())
     }
 }

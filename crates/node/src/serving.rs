@@ -3,6 +3,9 @@
 //! When told to stop, a node first gives up whatever only it has. A query node finishes what its clients have begun, and
 //! works on others' queries until its heirs have loaded its share. The log's leader hands over. A delta node has nothing
 //! of the kind, and is expected back, so it just stops; only one that is told to *retire* has its tablets moved.
+//!
+//! The task that accepts connections, and a node's heartbeats, do a fixed amount of work. Whatever grows with the data is given a
+//! [thread of its own](crate::own_thread).
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -31,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::credentials::{Credentials, set_first_password};
 use crate::memory::MemoryLimit;
 use crate::node_metrics::NodeMetrics;
+use crate::own_thread::on_own_thread;
 use crate::roles::{DeltaRole, LogRole, Node, QueryResources, QueryRole};
 use crate::settings::{Settings, report};
 use crate::vitals::{NodeStatus, Vitals};
@@ -83,7 +87,7 @@ impl RunningNode {
         };
         tokio::select! {
             () = stopping => Ok(()),
-            error = scheduling => bail!(error.message),
+            error = on_own_thread("scheduler", scheduling) => bail!(error.message),
             outcome = running => Ok(outcome?),
             outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
         }
@@ -114,7 +118,7 @@ impl RunningNode {
         };
         tokio::select! {
             () = retiring => std::fs::write(proof, "")?,
-            never = running => match never {},
+            never = on_own_thread("delta", running) => match never {},
             outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
         }
         Ok(())
@@ -178,16 +182,32 @@ impl RunningNode {
         };
         let history = query_history.clone();
         let writing_history = AbortOnDropHandle::new(tokio::spawn(async move { history.keep_writing().await }));
+        let warming = {
+            let distribution = distribution.clone();
+            async move {
+                tokio::select! {
+                    never = distribution.follow_rosters(rosters.load_timeout) => never,
+                    never = distribution.keep_warm() => never,
+                }
+            }
+        };
+        let upkeep = {
+            let (distribution, log) = (distribution.clone(), log.clone());
+            async move {
+                tokio::select! {
+                    never = distribution.release_ended_tasks() => never,
+                    never = crate::cluster_gauges::keep_measuring(&log) => never,
+                    never = running => never,
+                }
+            }
+        };
         tokio::select! {
             () = serving => {}
             outcome = grpc::serve(rpc, routes, distribution.service()) => outcome?,
-            never = distribution.follow_rosters(rosters.load_timeout) => match never {},
-            never = distribution.keep_warm() => match never {},
-            never = distribution.release_ended_tasks() => match never {},
             never = log.keep_reporting(report) => match never {},
             Ok(never) = writing_history => match never {},
-            never = crate::cluster_gauges::keep_measuring(&log) => match never {},
-            never = running => match never {},
+            never = on_own_thread("warming", warming) => match never {},
+            never = on_own_thread("upkeep", upkeep) => match never {},
         }
         self.leave(&log).await;
         Ok(())

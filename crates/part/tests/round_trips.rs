@@ -125,6 +125,10 @@ proptest! {
         let rows: Vec<u32> = (0..cut as u32).rev().step_by(2).collect();
         let picked: Vec<_> = rows.iter().map(|&row| values[row as usize].clone()).collect();
         prop_assert!(holds(&vector.take(&rows), &picked));
+        let encoded = vector.to_bytes();
+        let in_place = Vector::decode_rows(encoded.len(), &rows, |bytes, out| encoded.get(bytes).map(|it| out.extend(it)));
+        let has_exceptions = matches!(vector.values(), Values::Numerics(numerics) if numerics.exceptions.is_some());
+        prop_assert!(in_place.map_or(has_exceptions, |in_place| holds(&in_place, &picked)));
         prop_assert!(holds(&Vector::from_arrow(&vector.to_arrow_at(ty, &rows).unwrap()).unwrap(), &picked));
 
         let constant = Vector::constant(ty.class(), values[0].as_datum(), 3);
@@ -155,6 +159,46 @@ fn long_columns_of_text_survive_a_builder_and_a_file() {
         assert!(holds(&vector, &values) && bounded(&vector.bounds(), &values));
         assert!(holds(&through_a_file(ColumnType::Text, vector).0, &values));
     }
+}
+
+/// Whole pages of nulls and of empty texts, and one value that is longer than a page.
+fn uneven_texts() -> Vector {
+    let texts = Vec::from_iter((0..BLOCK_ROWS).map(|row| match row {
+        ..9000 => Some(format!("{:016x}", KeyHash::of(&row.to_le_bytes()).0)),
+        9000..30_000 => None,
+        30_000..50_000 => Some(String::new()),
+        50_000 => Some("long ".repeat(60_000)),
+        _ => Some(format!("{row} Straße {}", row % 89)),
+    }));
+    Vector::from_datums(
+        Class::Bytes,
+        texts.iter().map(|it| it.as_ref().map_or(Datum::Null, |it| Datum::Bytes(it.as_bytes()))),
+    )
+}
+
+#[test]
+fn texts_of_very_different_lengths_survive_a_file() {
+    assert!(matches!(uneven_texts().values(), Values::Strings(_)));
+    assert_eq!(through_a_file(ColumnType::Text, uneven_texts()).0, uneven_texts());
+}
+
+/// A lost file is made again in the version that wrote it, so these figures must never change.
+#[test]
+fn each_data_version_gives_its_own_bytes() {
+    let ints = Vector::from_datums(Class::Int, (0..i64::from(BLOCK_ROWS)).map(|row| Datum::Int(row * row % 1000)));
+    let vectors = [ints, uneven_texts()];
+    let written = |version| {
+        let mut writer = FileWriter::new(&Schema::new(&[("a", ColumnType::Int), ("b", ColumnType::Text)], 1)).unwrap();
+        let directory = writer.append(writer.encoder().as_of(version).encode(&vectors).unwrap()).unwrap();
+        let (directory, file) =
+            silt_core::version::writing_as(version, || (directory.encode(), writer.finish().unwrap()));
+        assert_pages_hold(&file.bytes, &PageDirectory::decode(&directory).unwrap(), ColumnId(2), &vectors[1]);
+        (file.footer.start, KeyHash::of(&file.bytes[..file.footer.start as usize]).0, KeyHash::of(&directory).0)
+    };
+    assert_eq!(
+        [17, 18].map(written),
+        [(919_612, 12680196368533756957, 3487655044929952147), (156_987, 4404388148177535404, 8189233609661643987)]
+    );
 }
 
 #[test]

@@ -61,6 +61,20 @@ impl From<ast::Statement> for Sql {
     }
 }
 
+/// A part of a statement, as a query, for finding the types of the parameters in it.
+#[derive(Clone)]
+pub struct StatementClause {
+    pub query: ast::Query,
+    /// The types of the columns into which the first items of its select list are written.
+    pub stored_as: Vec<PgType>,
+}
+
+impl From<ast::Query> for StatementClause {
+    fn from(query: ast::Query) -> Self {
+        Self { query, stored_as: Vec::new() }
+    }
+}
+
 /// What a query reads: a snapshot, as the transaction that runs the query sees it.
 #[derive(Clone)]
 pub struct QueryScope {
@@ -78,6 +92,8 @@ pub struct QueryScope {
     pub unchecked_read: Option<RelationName>,
     /// Only for a kept checkpoint. It says what names mean there, and who may read what.
     pub past: Option<Arc<silt_core::past::Past>>,
+    /// What today's policies read, while a query of that checkpoint is planned.
+    pub today: Option<ReadSnapshot>,
 }
 
 impl QueryScope {
@@ -91,6 +107,7 @@ impl QueryScope {
             present: None,
             unchecked_read: None,
             past: None,
+            today: None,
         }
     }
 

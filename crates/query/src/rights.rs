@@ -5,19 +5,31 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use silt_core::access::{Acl, Privileges, RoleId, denied};
-use silt_core::catalog::{Catalog, Relation};
+use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::past::Past;
 use silt_core::{Error, RelationName, Result};
+use silt_exec::settings::QuerySettings;
 use silt_log::LogClient;
 
 use crate::request::Query;
+use crate::source_lag::LagCheck;
 
 /// A table or view that a plan reads.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RelationRead {
     pub name: RelationName,
-    /// The view whose text names it, and whose owner must therefore have the right. `None` if the query itself does.
+    /// The view whose owner must have the right, and whose owner's policies apply. `None` if that is the query's role.
     pub through: Option<RelationName>,
+    /// Whether the query's own text names it, which takes the use of its schema. A view or a policy is bound to it.
+    pub is_named: bool,
+}
+
+impl RelationRead {
+    /// The role that reads it, when `role` runs the query.
+    pub fn reader(&self, role: RoleId, catalog: &Catalog) -> RoleId {
+        let lender = self.through.as_ref().filter(|name| !catalog.view_named(name).is_some_and(|view| view.is_invoker));
+        lender.map_or(role, |view| catalog.access.relation(view).owner)
+    }
 }
 
 /// The rights that one query runs with.
@@ -29,6 +41,9 @@ pub(crate) struct Rights {
     /// The catalog of the snapshot whose rows a transaction's query reads.
     stored: Option<Arc<Catalog>>,
     past: Option<Arc<Past>>,
+    /// The setting `row_security = off`, by which a dump makes sure that it has every row.
+    wants_every_row: bool,
+    lag: LagCheck,
 }
 
 impl Rights {
@@ -45,23 +60,77 @@ impl Rights {
         let unchecked_read = query.scope.as_ref().and_then(|scope| scope.unchecked_read.clone());
         let stored = query.scope.as_ref().map(|scope| scope.snapshot.catalog().clone());
         let past = query.scope.as_ref().and_then(|scope| scope.past.clone());
-        Ok(Self { role, present, unchecked_read, stored, past })
+        Ok(Self { present, unchecked_read, stored, past, ..Self::today(&query.settings) })
+    }
+
+    /// Those for a catalog that is fresh.
+    pub fn today(settings: &QuerySettings) -> Self {
+        let wants_every_row = settings.variable("row_security") == Some("off");
+        Self {
+            role: settings.role,
+            present: None,
+            unchecked_read: None,
+            stored: None,
+            past: None,
+            wants_every_row,
+            lag: LagCheck::default(),
+        }
+    }
+
+    pub fn with_lag_check(self, lag: LagCheck) -> Self {
+        Self { lag, ..self }
     }
 
     /// Whether the role could itself read whatever its query reads through views. If not, `EXPLAIN` must show no values.
     pub fn sees_through_views(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> bool {
-        let directly = |read: &RelationRead| RelationRead { through: None, ..read.clone() };
+        let directly = |read: &RelationRead| RelationRead { through: None, is_named: true, ..read.clone() };
         self.check(&reads.iter().map(directly).collect(), catalog).is_ok()
     }
 
     /// `catalog` is the one in which the plan's names were resolved.
     pub fn check(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> Result<()> {
         self.check_privileges(reads, catalog)?;
-        for table in reads.iter().filter_map(|read| catalog.table_named(&read.name)) {
+        for (read, table) in reads.iter().filter_map(|read| Some((read, catalog.table_named(&read.name)?))) {
+            self.check_policies(read, table, catalog)?;
             catalog.check_copied(table.id)?;
+            if self.past.is_none() {
+                self.lag.check(table, self.present.as_deref().unwrap_or(catalog))?;
+            }
             self.stored.iter().try_for_each(|stored| stored.check_copied(table.id))?;
         }
         Ok(())
+    }
+
+    /// The planner has applied the policies of `catalog`. This refuses a read for which that is not enough.
+    fn check_policies(&self, read: &RelationRead, table: &Table, catalog: &Catalog) -> Result<()> {
+        let name = &table.name;
+        let is_bound = || match &self.past {
+            Some(past) => past.policies_for(read.reader(self.role, &past.now), table, read.through.is_some()).binds(),
+            None => catalog.is_bound(read.reader(self.role, catalog), table),
+        };
+        if self.wants_every_row && is_bound() {
+            return Err(denied(format!("query would be affected by row-level security policy for table \"{name}\"")));
+        }
+        let Some(present) = self.present.as_ref().filter(|_| self.past.is_none()) else { return Ok(()) };
+        let changed = || Error::retry(format!("the policies of {name} have changed since the transaction's snapshot"));
+        let reader = match read.through.as_ref().map(|view| present_name(view, catalog, present)) {
+            Some(None) => read.reader(self.role, catalog),
+            through => RelationRead { through: through.flatten(), ..read.clone() }.reader(self.role, present),
+        };
+        let Some(later) = present.successor_of(table) else {
+            // Nothing says what policies a dropped table had at the end, but each that hid more was a revocation.
+            let has_revocations = present.access.last_revocation != catalog.access.last_revocation;
+            let is_in_doubt =
+                table.row_security.is_enabled && has_revocations && !present.access.bypasses_policies(reader);
+            let is_replaced = present.table_named(name).is_some_and(|heir| present.is_bound(reader, heir));
+            return if is_in_doubt || is_replaced { Err(changed()) } else { Ok(()) };
+        };
+        match present.policies_for(reader, later) {
+            Some(now) if catalog.policies_for(read.reader(self.role, catalog), table).as_ref() != Some(&now) => {
+                Err(changed())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The same for a query that is not to run yet, so that a source's table need not have its rows.
@@ -81,7 +150,7 @@ impl Rights {
     fn check_still_allowed(&self, read: &RelationRead, older: &Catalog, present: &Catalog) -> Result<()> {
         let follow = |name| present_name(name, older, present).ok_or(name);
         let followed = read.through.as_ref().map(follow).transpose();
-        match followed.and_then(|through| Ok(RelationRead { name: follow(&read.name)?, through })) {
+        match followed.and_then(|through| Ok(RelationRead { name: follow(&read.name)?, through, ..*read })) {
             Ok(read) => self.check_read(&read, present),
             Err(_) if present.access.last_revocation == older.access.last_revocation => Ok(()),
             Err(_) if present.access.has_rights_of(self.role, RoleId::READ_ALL_DATA) => Ok(()),
@@ -96,7 +165,7 @@ impl Rights {
         let (relation, schema) = privileges(name)?;
         let (reader, may_name) = match &read.through {
             Some(view) => (privileges(view)?.0.owner, true),
-            None => (self.role, access.has(self.role, schema, Privileges::USAGE)),
+            None => (self.role, !read.is_named || access.has(self.role, schema, Privileges::USAGE)),
         };
         if !may_name || !access.has(reader, relation, Privileges::SELECT) {
             return Err(denied(format!("permission denied for relation {name}: its privileges have been revoked")));
@@ -105,12 +174,12 @@ impl Rights {
         if read.through.is_none() && present.names.contains_key(name) { self.check_read(read, present) } else { Ok(()) }
     }
 
-    fn check_read(&self, RelationRead { name, through }: &RelationRead, catalog: &Catalog) -> Result<()> {
-        let access = &catalog.access;
-        match through {
-            None if self.unchecked_read.as_ref() == Some(name) => Ok(()),
-            None => access.check_named(self.role, name, Privileges::SELECT),
-            Some(view) => access.check_relation(access.relation(view).owner, name, Privileges::SELECT),
+    fn check_read(&self, read: &RelationRead, catalog: &Catalog) -> Result<()> {
+        let (name, access) = (&read.name, &catalog.access);
+        match read.is_named {
+            true if self.unchecked_read.as_ref() == Some(name) => Ok(()),
+            true => access.check_named(self.role, name, Privileges::SELECT),
+            false => access.check_relation(read.reader(self.role, catalog), name, Privileges::SELECT),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_core::{Result, TableId};
+use silt_core::{PartId, Result, TableId};
 use silt_exec::distributed::Fleet;
 use silt_exec::runtime::{QueryMemory, TaskThreads, Threads};
 use silt_exec::settings::EngineSettings;
@@ -26,13 +26,19 @@ pub struct RollupContext {
     pub(crate) budget: ByteBudget,
     pub(crate) max_lag: Duration,
     pub(crate) max_save_interval: Duration,
+    pub(crate) max_round_time: Duration,
+    pub(crate) max_shard_bytes: u64,
     /// How many large sums run on a node at once. It is half of its cores, so that builds leave room for queries.
     pub(crate) sums_at_once: usize,
     pub(crate) sum_permits: Semaphore,
+    /// Builds give way to queries, so they have permits of their own: readers may be waiting for the other sums.
+    pub(crate) build_permits: Semaphore,
     /// As many threads may be summing the last moment's changes, or merging them.
     pub(crate) stream_permits: Semaphore,
     /// And as many may be summing longer intervals, at the priority of scans. Beyond that, rollups fall behind and are suspended, and writers are not slowed.
     pub(crate) backlog_permits: Semaphore,
+    /// The part at which this node last began a large sum: of a correction, and of new parts.
+    pub(crate) last_summed: Mutex<[Option<(TableId, PartId)>; 2]>,
     /// For saving a rollup, or loading one.
     pub(crate) store_permits: Semaphore,
     pub(crate) past_catalogs: PastCatalogs,
@@ -59,10 +65,14 @@ impl RollupContext {
             budget: ByteBudget::new(settings.rollup_bytes),
             max_lag: settings.max_rollup_lag,
             max_save_interval: settings.max_rollup_save_interval,
+            max_round_time: settings.max_rollup_round_time,
+            max_shard_bytes: settings.max_rollup_shard_bytes,
             sums_at_once,
             sum_permits: Semaphore::new(sums_at_once),
+            build_permits: Semaphore::new(sums_at_once),
             stream_permits: Semaphore::new(sums_at_once),
             backlog_permits: Semaphore::new(sums_at_once),
+            last_summed: Mutex::default(),
             store_permits: Semaphore::new(TRANSFERS_AT_ONCE),
             past_catalogs: PastCatalogs::new(settings.rollup_bytes / 4),
             waiting_readers: Arc::default(),
@@ -89,12 +99,20 @@ impl RollupContext {
         self.spawn(&self.threads.running, work)
     }
 
+    /// The same on the threads of demoted queries, which rest while other queries need the cores.
+    pub(crate) fn spawn_giving_way<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        self.spawn(&self.threads.demoted, self.threads.giving_way(work))
+    }
+
     fn spawn<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         threads: &Handle,
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        let task = AbortOnDropHandle::new(threads.spawn(self.accounted(work)));
+        let task = AbortOnDropHandle::new(threads.spawn(self.threads.metered(self.accounted(work))));
         async { task.await.unwrap_or_else(|error| Err(from_join(&error))) }
     }
 

@@ -32,6 +32,8 @@ use silt_sql::scratch;
 use silt_sql::types::NUMERIC;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::shard::RollupShard;
+
 /// What a function may build for one batch. One that needs more suspends the rollup.
 const MAX_SCRATCH_BYTES: usize = 64 << 20;
 const DIGITS: DataType = DataType::Decimal128(38, 0);
@@ -73,6 +75,7 @@ pub struct SumPlace {
     pub scale: Option<usize>,
 }
 
+#[derive(Clone)]
 pub struct RollupDefinition {
     pub(crate) table: TableId,
     /// All of the table's columns, and those that are read.
@@ -85,6 +88,8 @@ pub struct RollupDefinition {
     schema: SchemaRef,
     layout: CellLayout,
     fingerprint: u128,
+    /// It takes only the rows of this.
+    shard: RollupShard,
 }
 
 impl RollupDefinition {
@@ -126,7 +131,24 @@ impl RollupDefinition {
         let spelled = |list: &[Expr]| list.iter().map(spelled_out).try_collect();
         let lists: Vec<Vec<_>> = shape.lists().into_iter().map(spelled).try_collect()?;
         let fingerprint = xxh3_128(format!("{:?}", (table.id, read, lists, shape.period, &sum_places)).as_bytes());
-        Ok(Self { table: table.id, table_columns, columns, shape, sum_places, compiled, schema, layout, fingerprint })
+        let (table, shard) = (table.id, RollupShard::WHOLE);
+        Ok(Self { table, table_columns, columns, shape, sum_places, compiled, schema, layout, fingerprint, shard })
+    }
+
+    pub(crate) fn of(&self, shard: RollupShard) -> Self {
+        Self { shard, ..self.clone() }
+    }
+
+    pub(crate) fn can_be_divided(&self) -> bool {
+        !self.shape.keys.is_empty()
+    }
+
+    /// The keys that decide a row's shard. The time is left out if there are others, so that each shard has its share of any
+    /// window, and a group's buckets are added up before they are sent.
+    fn dividing_keys(&self) -> impl Iterator<Item = &Arc<dyn PhysicalExpr>> {
+        let [_, keys, ..] = &self.compiled;
+        let time = self.shape.period.map(|(key, _)| key).filter(|_| keys.len() > 1);
+        keys.iter().enumerate().filter(move |&(at, _)| Some(at) != time).map(|(_, key)| key)
     }
 
     /// Its counts include those that its sums need.
@@ -181,6 +203,11 @@ impl RollupDefinition {
                 let passes = condition.evaluate(&batch)?.into_array(batch.num_rows())?;
                 batch = filter_record_batch(&batch, as_boolean_array(&passes)?)?;
             }
+        }
+        if self.shard != RollupShard::WHOLE && batch.num_rows() > 0 {
+            let keys = self.dividing_keys().map(|key| key.evaluate(&batch)?.into_array(batch.num_rows()));
+            let picks = self.shard.picks(&keys.collect::<DataFusionResult<Vec<_>>>()?, batch.num_rows())?;
+            batch = filter_record_batch(&batch, &picks)?;
         }
         if batch.num_rows() == 0 {
             return Ok(RecordBatch::new_empty(Arc::clone(&self.schema)));

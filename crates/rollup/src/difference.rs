@@ -23,6 +23,7 @@ use silt_exec::distributed::{CallPatience, Router};
 use silt_host::rpc::{Lane, Request};
 use silt_scan::leaf::{PartSlice, PlannedBlock, ScanExec, ScanSpec, SiltTable};
 use silt_scan::reader::{ReadSnapshot, TableReader};
+use tokio::time::sleep;
 
 use crate::context::RollupContext;
 use crate::definition::RollupDefinition;
@@ -36,7 +37,9 @@ const TASK_ROWS: u64 = 1 << 21;
 const FEW_CHANGES: u64 = 1 << 18;
 const TASK_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Rows are routed this many times, each without the owners that have been lost.
-const MAX_ATTEMPTS: usize = 6;
+const MAX_ATTEMPTS: u32 = 6;
+/// A big table's work is dear to lose, so each attempt waits this much longer than the last.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// Two scans of a table, of only the parts in which they differ. Somebody must have pinned both snapshots.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +53,17 @@ pub(crate) struct PlainDifference {
 pub(crate) struct SumDifference {
     pub rollup: RollupKey,
     pub difference: PlainDifference,
+    pub gives_way: bool,
+}
+
+/// The rollup that a difference is summed for.
+#[derive(Clone, Copy)]
+pub(crate) struct SumTarget<'a> {
+    pub context: &'a Arc<RollupContext>,
+    pub rollup: RollupKey,
+    pub recipe: &'a CellRecipe,
+    /// Whether its large tasks give way to queries.
+    pub gives_way: bool,
 }
 
 impl Request for SumDifference {
@@ -99,24 +113,73 @@ impl PlainDifference {
         by_part(self.before.slices.clone(), self.after.slices.clone()).map(changed).sum()
     }
 
-    /// Has the owners of the blocks sum it, and adds their runs to `cells`.
+    pub fn is_from_nothing(&self) -> bool {
+        self.before.slices.is_empty()
+    }
+
+    fn part_ids(&self) -> BTreeSet<PartId> {
+        self.before.slices.iter().chain(&self.after.slices).map(|slice| slice.part.id).collect()
+    }
+
+    pub fn parts(&self) -> usize {
+        self.part_ids().len()
+    }
+
+    /// Those of a scan's parts that it does not have.
+    pub fn rest_of(&self, scan: &ScanSpec) -> ScanSpec {
+        let own = self.part_ids();
+        scan.of(scan.slices.iter().filter(|slice| !own.contains(&slice.part.id)).cloned().collect())
+    }
+
+    /// Takes parts of about so many rows from it, and at least `least_parts`.
+    ///
+    /// If it has more, they are those from where this node's last large sum began. So rollups that are built or loaded at the same
+    /// time go round the table together, and a block that comes from the disk or the store serves them all.
+    pub fn take_wave(&mut self, context: &RollupContext, rows: u64, least_parts: usize) -> Self {
+        let last_summed = context.last_summed.lock()[usize::from(self.is_from_nothing())];
+        let first = last_summed.filter(|&(table, _)| table == self.after.table).map(|(_, part)| part);
+        let (mut passed, mut ahead): (Vec<_>, Vec<_>) =
+            by_part(std::mem::take(&mut self.before.slices), std::mem::take(&mut self.after.slices))
+                .partition(|pair| pair.iter().flatten().any(|slice| Some(slice.part.id) < first));
+        if ahead.len() < least_parts || passed.iter().chain(&ahead).map(rows_of).sum::<u64>() <= rows {
+            ahead.append(&mut passed);
+        }
+        let (mut wave, mut taken_rows) = (self.clone(), 0);
+        for (place, pair) in ahead.into_iter().enumerate() {
+            let side = if place < least_parts || taken_rows < rows { &mut wave } else { &mut *self };
+            taken_rows += rows_of(&pair);
+            side.push(pair);
+        }
+        passed.into_iter().for_each(|pair| self.push(pair));
+        wave
+    }
+
+    fn push(&mut self, [old, new]: [Option<PartSlice>; 2]) {
+        self.before.slices.extend(old);
+        self.after.slices.extend(new);
+    }
+
+    /// Has the owners of the blocks sum it, and adds their runs to `cells`. It stops if `check` fails on those.
     pub async fn add_to(
         self,
         cells: &mut RollupCells,
-        context: &Arc<RollupContext>,
-        rollup: RollupKey,
-        recipe: &CellRecipe,
+        target: SumTarget<'_>,
+        check: &(dyn Fn(&RollupCells) -> Result<()> + Sync),
     ) -> Result<()> {
+        let (context, is_big) = (target.context, self.after.is_of_big_table());
         let mut left = vec![self];
         let mut attempts = 0;
         while !left.is_empty() {
+            if is_big && attempts > 1 {
+                sleep(RETRY_PAUSE * (attempts - 1)).await;
+            }
             attempts += 1;
             let router = context.fleet.router();
             let mut by_owner = vec![Vec::new(); router.members().len()];
             left.drain(..).for_each(|difference| difference.divide(&router, &mut by_owner));
             let mut outcomes = stream::SelectAll::new();
             for (owner, tasks) in router.members().iter().zip(by_owner) {
-                let run = |task: Self| async move { (task.sum_on(owner, context, rollup, recipe).await, task) }.boxed();
+                let run = |task: Self| async move { (task.sum_on(owner, target).await, task) }.boxed();
                 outcomes.push(
                     stream::iter(tasks.into_iter().map(run).collect_vec()).buffer_unordered(context.sums_at_once),
                 );
@@ -128,6 +191,7 @@ impl PlainDifference {
                     Err(error) => return Err(error),
                 }
                 merge_due(cells).await?;
+                check(cells)?;
             }
         }
         Ok(())
@@ -138,36 +202,45 @@ impl PlainDifference {
         let sides = router.divide(&self.before.slices).into_iter().zip(router.divide(&self.after.slices));
         for ((before, after), tasks) in sides.zip(by_owner) {
             let mut rows = TASK_ROWS;
-            for [old, new] in by_part(before, after) {
+            for pair in by_part(before, after) {
                 if rows >= TASK_ROWS {
                     tasks.push(Self { before: self.before.of(Vec::new()), after: self.after.of(Vec::new()) });
                     rows = 0;
                 }
-                rows += new.as_ref().or(old.as_ref()).map_or(0, PartSlice::rows_visited);
-                let task = tasks.last_mut().expect("the first part starts one");
-                task.before.slices.extend(old);
-                task.after.slices.extend(new);
+                rows += rows_of(&pair);
+                tasks.last_mut().expect("the first part starts one").push(pair);
             }
         }
     }
 
-    async fn sum_on(
-        &self,
-        owner: &Arc<Member>,
-        context: &Arc<RollupContext>,
-        rollup: RollupKey,
-        recipe: &CellRecipe,
-    ) -> Result<Vec<CellRun>> {
+    async fn sum_on(&self, owner: &Arc<Member>, target: SumTarget<'_>) -> Result<Vec<CellRun>> {
+        let SumTarget { context, rollup, recipe, gives_way } = target;
         if context.fleet.is_me(owner) {
-            return context.spawn_large(self.clone().sum(context.clone(), recipe.clone())).await;
+            return self.clone().sum(context, recipe.clone(), gives_way, |runs| runs).await;
         }
-        let request = SumDifference { rollup, difference: self.clone() };
+        let request = SumDifference { rollup, difference: self.clone(), gives_way };
         let runs = context.fleet.call(owner, &request, CallPatience::UntilLost, TASK_TIMEOUT).await?;
         runs.iter().map(|run| recipe.decode(run)).collect()
     }
 
-    /// Sums it on this node.
-    pub async fn sum(self, context: Arc<RollupContext>, recipe: CellRecipe) -> Result<Vec<CellRun>> {
+    /// Sums it on this node, and calls `finish` on the same threads.
+    pub async fn sum<T: Send + 'static>(
+        self,
+        context: &Arc<RollupContext>,
+        recipe: CellRecipe,
+        gives_way: bool,
+        finish: fn(Vec<CellRun>) -> T,
+    ) -> Result<T> {
+        let gives_way = gives_way && self.is_from_nothing() && self.after.rows_visited() > FEW_CHANGES;
+        let summing = self.sum_here(context.clone(), recipe, gives_way).map(move |runs| runs.map(finish)).boxed();
+        if gives_way { context.spawn_giving_way(summing).await } else { context.spawn_large(summing).await }
+    }
+
+    async fn sum_here(self, context: Arc<RollupContext>, recipe: CellRecipe, gives_way: bool) -> Result<Vec<CellRun>> {
+        let permits = if gives_way { &context.build_permits } else { &context.sum_permits };
+        if let Some(first) = self.after.slices.first().filter(|_| self.after.is_of_big_table()) {
+            context.last_summed.lock()[usize::from(self.is_from_nothing())] = Some((self.after.table, first.part.id));
+        }
         let scan = |spec| {
             let spec = ScanSpec { columns: recipe.definition.columns.clone(), ..spec };
             ScanExec::new(context.reader.clone(), Arc::new(spec), None)
@@ -177,7 +250,7 @@ impl PlainDifference {
         let [old, new] = [old, new].map(|partitions| partitions.concat());
         let sides = [(RowChange::Died, before, only_in(&old, &new)), (RowChange::Born, after, only_in(&new, &old))];
         let rows = sides.iter().flat_map(|(.., blocks)| blocks).map(|block| u64::from(block.live_rows)).sum();
-        let _permit = if rows > FEW_CHANGES { context.sum_permits.acquire().await.ok() } else { None };
+        let _permit = if rows > FEW_CHANGES { permits.acquire().await.ok() } else { None };
         let mut sum = ChangeSum::new(&recipe);
         for (change, scan, blocks) in sides {
             if !blocks.is_empty() {
@@ -187,6 +260,10 @@ impl PlainDifference {
         counter!("silt_rollup_scanned_rows_total").increment(rows);
         sum.finish()
     }
+}
+
+fn rows_of([old, new]: &[Option<PartSlice>; 2]) -> u64 {
+    new.as_ref().or(old.as_ref()).map_or(0, PartSlice::rows_visited)
 }
 
 /// Each part's slice before and after.

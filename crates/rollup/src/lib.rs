@@ -7,6 +7,7 @@
 //!
 //! | module | what it holds |
 //! |---|---|
+//! | `shard` | A share of a rollup's cells. |
 //! | `definition` | What a rollup holds. |
 //! | `key` | The name by which nodes know one. |
 //! | `context` | What upkeep has of its node. |
@@ -16,7 +17,7 @@
 //! | `feed` | The signed changes of a table, made once in the cluster. |
 //! | `step_sums` | Turns those changes into runs. |
 //! | `versions` | One copy of a rollup, at each LSN that readers want. |
-//! | `upkeep` | Which nodes hold a rollup, how each follows its table, and how the others read it. |
+//! | `upkeep` | Which nodes hold a rollup or its shards, how each builds and follows them, and how the others read it. |
 //! | `service` | Runs a node's upkeep, and answers other nodes. |
 //! | `rollup`, `registry` | Rollups and their views, as queries see them. |
 //!
@@ -34,6 +35,7 @@ mod registry;
 mod rollup;
 mod saved;
 mod service;
+mod shard;
 mod step_sums;
 mod summing;
 mod upkeep;
@@ -43,3 +45,9 @@ pub use self::context::RollupContext;
 pub use self::definition::{RollupDefinition, RollupShape, SumPlace, is_plain, sum_type};
 pub use self::registry::{RollupStatus, Rollups};
 pub use self::rollup::Rollup;
+
+/// The stages of a step, for the benchmarks in `tools/loops`.
+pub mod stages {
+    pub use crate::feed::{ChangedRows, ColumnSet, FeedStep, GroupedRows, Pairing};
+    pub use crate::summing::{CellRecipe, ChangeSum};
+}

@@ -26,12 +26,17 @@ impl Rollup {
         &self.definition
     }
 
+    /// Whether Silt made it by itself.
+    pub fn is_automatic(&self) -> bool {
+        self.upkeep.key.is_automatic()
+    }
+
     /// About how many cells a slice must visit, or `None` if the rollup cannot be used now. It does no I/O.
     pub fn cells_visited(&self, request: &SliceRequest) -> Option<u64> {
         self.upkeep.cells_visited(request)
     }
 
-    /// A slice of the cells at the snapshot of `table`, from this node or from a holder. `None` says to scan.
+    /// A slice of the cells at the snapshot of `table`, from this node or from a holder. `None` says to scan. A group may come more than once.
     pub fn slice<'a>(
         &'a self,
         table: Arc<SiltTable>,

@@ -17,6 +17,7 @@ use silt_core::{Error, Lsn, ObjectName, Result};
 use silt_store::Store;
 
 use crate::pages::CellPages;
+use crate::shard::RollupShard;
 use crate::summing::CellRecipe;
 
 pub(crate) const FORMAT: Format = Format { name: "a saved rollup", magic: *b"SROL" };
@@ -40,10 +41,19 @@ struct SavedSeries {
     earlier: Vec<ObjectName>,
 }
 
-/// The objects of one rollup.
+/// The objects of one shard. All of a rollup's shards have the same prefix.
 pub(crate) struct RollupFolder {
     pub store: Store,
     pub prefix: ObjectName,
+    pub shard: RollupShard,
+}
+
+/// What has been saved at checkpoints that are kept.
+pub(crate) struct KeptSaves {
+    /// The last object of the shard's newest series, and its checkpoint.
+    pub newest: Option<(ObjectName, Checkpoint)>,
+    /// Whether some part of it has been saved by itself.
+    pub has_shards: bool,
 }
 
 /// A series that lacks only its last object.
@@ -58,12 +68,12 @@ impl RollupFolder {
         let mut earlier = Vec::new();
         let (mut runs, mut rest) = CellPages::of(cells).next().await?;
         while let Some(pages) = rest {
-            let name = self.prefix.in_rollup(at, attempt, Some(earlier.len()));
+            let name = self.prefix.in_rollup(at, self.shard.0, attempt, Some(earlier.len()));
             self.put(name.clone(), runs, None).await?;
             earlier.push(name);
             (runs, rest) = pages.next().await?;
         }
-        Ok(OpenSeries { last: self.prefix.in_rollup(at, attempt, None), earlier, runs })
+        Ok(OpenSeries { last: self.prefix.in_rollup(at, self.shard.0, attempt, None), earlier, runs })
     }
 
     /// Ends a series, and deletes those of earlier checkpoints.
@@ -71,7 +81,8 @@ impl RollupFolder {
         let at = checkpoint.lsn;
         self.put(last, runs, Some(SavedSeries { checkpoint, earlier })).await?;
         let names = self.store.list(&self.prefix).await?.into_iter().map(|listed| listed.name);
-        self.store.delete(&names.filter(|name| name.rollup_lsn().is_some_and(|lsn| lsn < at)).collect_vec()).await
+        let own = names.filter(|name| RollupShard(name.rollup_shard()) == self.shard);
+        self.store.delete(&own.filter(|name| name.rollup_lsn().is_some_and(|lsn| lsn < at)).collect_vec()).await
     }
 
     async fn put(&self, name: ObjectName, runs: Vec<Bytes>, series: Option<SavedSeries>) -> Result<()> {
@@ -81,13 +92,18 @@ impl RollupFolder {
         self.store.background().put(&name, bytes.into()).await
     }
 
-    /// The last object of the newest series whose checkpoint is kept, and that checkpoint.
-    pub async fn newest(&self, catalog: &Catalog) -> Result<Option<(ObjectName, Checkpoint)>> {
-        let names = self.store.list(&self.prefix).await?.into_iter().rev().map(|listed| listed.name);
-        Ok(names.filter(ObjectName::ends_rollup).find_map(|name| {
-            let kept = catalog.history.checkpoints.get(&name.rollup_lsn()?)?;
-            Some((name, kept.checkpoint.clone()))
-        }))
+    pub async fn list(&self, catalog: &Catalog) -> Result<KeptSaves> {
+        let mut saves = KeptSaves { newest: None, has_shards: false };
+        let names = self.store.list(&self.prefix).await?.into_iter().map(|listed| listed.name);
+        for name in names.filter(ObjectName::ends_rollup) {
+            let Some(kept) = name.rollup_lsn().and_then(|lsn| catalog.history.checkpoints.get(&lsn)) else { continue };
+            let shard = RollupShard(name.rollup_shard());
+            saves.has_shards |= shard.is_part_of(self.shard);
+            if shard == self.shard {
+                saves.newest = Some((name, kept.checkpoint.clone()));
+            }
+        }
+        Ok(saves)
     }
 
     pub async fn read(&self, last: ObjectName, checkpoint: &Checkpoint, recipe: &CellRecipe) -> Result<CellRun> {

@@ -18,6 +18,7 @@ use crate::definition::RollupDefinition;
 use crate::difference::SumDifference;
 use crate::feed::{ChangeFeeds, GatherRows, PullSteps};
 use crate::key::RollupKey;
+use crate::shard::RollupShard;
 use crate::summing::CellRecipe;
 use crate::upkeep::Upkeep;
 use crate::upkeep::messages::{AskPresence, CopyRuns, Presence, ReadSlice, SliceReply};
@@ -76,15 +77,18 @@ impl RollupService {
     }
 
     pub fn find(&self, key: RollupKey) -> Result<Arc<Upkeep>> {
-        let upkeep = self.running.borrow().get(&key).map(|running| running.upkeep.clone());
-        upkeep.ok_or_else(|| Error::retry("a node does not know the rollup"))
+        let whole = self.running.borrow().get(&whole_of(key)).map(|running| running.upkeep.clone());
+        whole.and_then(|whole| whole.shard(key.shard)).ok_or_else(|| Error::retry("a node does not know the rollup"))
     }
 
-    async fn sum(self: Arc<Self>, SumDifference { rollup, difference }: SumDifference) -> Result<Vec<Bytes>> {
+    async fn sum(
+        self: Arc<Self>,
+        SumDifference { rollup, difference, gives_way }: SumDifference,
+    ) -> Result<Vec<Bytes>> {
         let mut running = self.running.subscribe();
-        timeout(DECLARATION_TIMEOUT, running.wait_for(|running| running.contains_key(&rollup))).await.ok();
-        let summing = difference.sum(self.context.clone(), self.find(rollup)?.recipe.clone());
-        self.context.spawn_large(async { Ok(summing.await?.iter().map(CellRun::to_bytes).collect()) }).await
+        timeout(DECLARATION_TIMEOUT, running.wait_for(|running| running.contains_key(&whole_of(rollup)))).await.ok();
+        let recipe = self.find(rollup)?.recipe.clone();
+        difference.sum(&self.context, recipe, gives_way, |runs| runs.iter().map(CellRun::to_bytes).collect()).await
     }
 
     async fn slice(self: Arc<Self>, ReadSlice { rollup, table, request }: ReadSlice) -> Result<SliceReply> {
@@ -96,4 +100,8 @@ impl RollupService {
         let upkeep = self.find(rollup)?;
         self.context.spawn_large(async move { upkeep.serve_copy(start).await }).await
     }
+}
+
+fn whole_of(key: RollupKey) -> RollupKey {
+    RollupKey { shard: RollupShard::WHOLE, ..key }
 }

@@ -19,7 +19,7 @@ const RUN_BYTES: usize = 32 << 20;
 
 /// What it takes to make one rollup's cells on this node.
 #[derive(Clone)]
-pub(crate) struct CellRecipe {
+pub struct CellRecipe {
     pub definition: Arc<RollupDefinition>,
     pub layout: CellLayout,
     pub budget: ByteBudget,
@@ -35,7 +35,7 @@ impl CellRecipe {
     }
 }
 
-pub(crate) struct ChangeSum<'a> {
+pub struct ChangeSum<'a> {
     recipe: &'a CellRecipe,
     pending: Vec<(RowChange, RecordBatch)>,
     pending_rows: usize,

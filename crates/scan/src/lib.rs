@@ -11,10 +11,12 @@
 //!
 //! `docs/architecture/scan.md` follows one query through them.
 
+mod buckets;
 pub mod fused;
 pub mod join_output;
 pub mod known_order;
 pub mod leaf;
 pub mod reader;
+mod string_buffers;
 pub mod warming;
 mod yielding;

@@ -1,5 +1,12 @@
 //! The one binary: a node of any role, the commands that run a cluster of them on one machine, and the S3 emulator.
 
+/// It takes the place of the standard macro, which would panic halfway through a command whose reader has gone, as `head` does.
+macro_rules! println {
+    ($($arguments:tt)*) => {
+        $crate::process::print_line(format_args!($($arguments)*))
+    };
+}
+
 mod allocator;
 mod certs;
 mod client;

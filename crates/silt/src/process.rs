@@ -1,7 +1,7 @@
 //! What a Silt process sets up for itself: its runtime, limits, log, signals and sockets.
 
 use std::fs::{self, Permissions};
-use std::io::{ErrorKind, IsTerminal};
+use std::io::{ErrorKind, IsTerminal, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -51,6 +51,9 @@ pub fn run_on(threads: ThreadCounts, main: impl Future<Output = Result<()>>) -> 
     if let Some(count) = threads.asynchronous {
         runtime.worker_threads(count);
     }
+    if threads.asynchronous == Some(1) && threads.blocking.is_none() {
+        runtime.on_thread_start(silt_host::lone_thread::adopt);
+    }
     if let Some(count) = threads.blocking {
         runtime.max_blocking_threads(count);
     }
@@ -60,6 +63,13 @@ pub fn run_on(threads: ThreadCounts, main: impl Future<Output = Result<()>>) -> 
     // A shutdown that does not wait would detach threads as they exit, and glibc can crash on that.
     std::mem::forget(runtime);
     outcome
+}
+
+/// Prints to standard output, unless nobody reads that any more.
+pub fn print_line(line: std::fmt::Arguments<'_>) {
+    if let Err(error) = writeln!(std::io::stdout(), "{line}") {
+        assert!(error.kind() == ErrorKind::BrokenPipe, "cannot print: {error}");
+    }
 }
 
 /// For a node that holds state. After a panic that state cannot be trusted, but it can be rebuilt.

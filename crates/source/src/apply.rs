@@ -2,6 +2,8 @@
 //!
 //! Only blind writes overlap so. Whatever reads the mirror or changes the catalog first waits for the commit in flight.
 
+mod gaps;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -12,9 +14,11 @@ use silt_core::{Error, Result, UnixMillis};
 use silt_log::Ddl;
 use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
+use silt_txn::workspace::Workspace;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::gaps::{GapNews, ToldDefault};
 use crate::changes::{MirrorChanges, SentChange};
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::SentRow;
@@ -76,7 +80,13 @@ impl<'a> ChangeApplier<'a> {
         Ok(())
     }
 
-    pub async fn change(&mut self, place: usize, change: SentChange, bytes: usize) -> Result<()> {
+    /// That of the open transaction, which may lack the latest changes.
+    pub async fn workspace(&mut self) -> Result<&mut Workspace> {
+        self.begin().await?;
+        Ok(self.open.as_mut().expect("it has just been begun").workspace())
+    }
+
+    async fn changes_of(&mut self, place: usize) -> Result<(&mut MirrorChanges, &mut Workspace)> {
         self.begin().await?;
         let workspace = self.open.as_mut().expect("it has just been begun").workspace();
         let changes = match self.changes.entry(place) {
@@ -86,11 +96,23 @@ impl<'a> ChangeApplier<'a> {
                 absent.insert(MirrorChanges::new(self.run, &table_in(workspace, table.target()).await?, &table.origin)?)
             }
         };
+        Ok((changes, workspace))
+    }
+
+    pub async fn change(&mut self, place: usize, change: SentChange, bytes: usize) -> Result<()> {
         *self.open_bytes.entry(place).or_default() += bytes;
         self.open_changes += 1;
-        self.gathered_bytes += bytes;
+        let (mut changes, mut workspace) = self.changes_of(place).await?;
+        if changes.must_hold_again(&change) {
+            Box::pin(self.hold_again(place, change.mark)).await?;
+            (changes, workspace) = self.changes_of(place).await?;
+        } else if changes.must_be_written_before(&change) {
+            Box::pin(self.write_changes()).await?;
+            (changes, workspace) = self.changes_of(place).await?;
+        }
         changes.add(change)?;
         changes.make_room(workspace).await?;
+        self.gathered_bytes += bytes;
         if self.gathered_bytes > self.run.node.gathered_bytes() {
             self.is_full = true;
             Box::pin(self.write_changes()).await?;
@@ -127,13 +149,22 @@ impl<'a> ChangeApplier<'a> {
 
     /// Whether the changes so far leave a row like this one, whose nulls match anything.
     pub async fn has_row(&mut self, place: usize, row: &SentRow) -> Result<bool> {
+        let (changes, workspace) = self.reader_of(place).await?;
+        changes.finds(workspace, row).await
+    }
+
+    /// The mark of the row that the changes so far leave under this one's key.
+    pub async fn stored_mark(&mut self, place: usize, row: &SentRow) -> Result<Option<u32>> {
+        let (changes, workspace) = self.reader_of(place).await?;
+        changes.stored_mark(workspace, row).await
+    }
+
+    async fn reader_of(&mut self, place: usize) -> Result<(MirrorChanges, &mut Workspace)> {
         let transaction = self.take_settled().await?;
         let workspace = self.open.insert(transaction).workspace();
         workspace.forget_view();
         let table = &self.run.source.tables[place];
-        MirrorChanges::new(self.run, &table_in(workspace, table.target()).await?, &table.origin)?
-            .finds(workspace, row)
-            .await
+        Ok((MirrorChanges::new(self.run, &table_in(workspace, table.target()).await?, &table.origin)?, workspace))
     }
 
     pub fn put_back(&mut self, transaction: Transaction) {
@@ -142,8 +173,7 @@ impl<'a> ChangeApplier<'a> {
 
     /// They go with the next commit.
     pub async fn set_offsets(&mut self, offsets: Vec<(String, u64)>) -> Result<()> {
-        self.begin().await?;
-        self.open.as_mut().expect("it has just been begun").workspace().offsets = offsets;
+        self.workspace().await?.offsets = offsets;
         Ok(())
     }
 

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use silt_core::catalog::{OriginTable, Table};
 use silt_core::change::Batch;
-use silt_core::{Class, ColumnType, Datum, Error, Result, row};
-use silt_part::vector::composite::decode_items;
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Datum, Error, Result, row};
 use silt_sql::types::{TimeZone, input};
 use silt_txn::checks;
 use silt_txn::overlay::RowsByKey;
@@ -21,6 +21,7 @@ use silt_txn::values::rows::RowWriter;
 use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
 
+use crate::held::{MarkedRows, mark_of};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::{SourceRun, cannot_follow, table_in};
 use crate::shards;
@@ -36,25 +37,26 @@ pub(crate) struct MirrorRows {
     /// A shard's own type for each column that the table has wider. Its values are read as that, so that they come out as those did
     /// which were there when the column was widened: a `CHAR` has no padding, and a `REAL` keeps its exact value.
     narrower: Vec<Option<ColumnType>>,
+    marks: Option<MarkedRows>,
 }
 
 impl MirrorRows {
     pub fn new(run: &SourceRun, mirror: &Arc<Table>, origin: &OriginTable) -> Result<Self> {
         let shard = run.source.shard_value(mirror.id);
-        let targets = match shard {
-            Some(_) => {
-                syntax::columns(mirror, origin.columns.iter().map(|column| &column.name)).map_err(Error::retry)?
-            }
-            None => Vec::from_iter(0..origin.columns.len()),
+        let targets = match shard.is_some() || mirror.schema.marks.is_some() {
+            true => syntax::stored_columns(mirror, origin.columns.iter().map(|it| &it.name)).map_err(Error::retry)?,
+            false => Vec::from_iter(0..origin.columns.len()),
         };
-        let given = Vec::from_iter(shard.iter().map(|_| 0).chain(targets.iter().copied()));
+        let marks = MarkedRows::new(&run.source, mirror, &targets);
+        let mut given = Vec::from_iter(shard.iter().map(|_| 0).chain(targets.iter().copied()));
+        given.extend(marks.iter().flat_map(MarkedRows::columns));
         let rows = RowWriter::new(mirror, &given, &TimeZone::utc(), &run.node.manager.resources().settings);
         let narrower = origin.columns.iter().zip(&targets).map(|(own, &target)| {
             (shard.is_some() && shards::reads_otherwise(own.held_as, mirror.schema.columns[target].ty))
                 .then_some(own.held_as)
         });
         let narrower = narrower.collect();
-        Ok(Self { rows, targets, shard, narrower })
+        Ok(Self { rows, targets, shard, narrower, marks })
     }
 
     pub fn width(&self) -> usize {
@@ -93,6 +95,9 @@ impl MirrorRows {
 
     pub fn upsert(&mut self) -> Result<()> {
         self.set_shard();
+        if let Some(marks) = &mut self.marks {
+            marks.finish(&mut self.rows)?;
+        }
         self.rows.upsert()
     }
 
@@ -107,7 +112,7 @@ impl MirrorRows {
     pub fn add(&mut self, row: &SentRow, is_deleted: bool) -> Result<()> {
         self.set_all(row)?;
         self.set_shard();
-        if is_deleted { self.rows.delete() } else { self.rows.upsert() }
+        if is_deleted { self.rows.delete() } else { self.upsert() }
     }
 
     pub fn upsert_output(&mut self, outputs: &[OutputColumn], row: usize) -> Result<()> {
@@ -131,35 +136,37 @@ impl MirrorRows {
 pub(crate) struct SentChange {
     pub old: Option<SentRow>,
     pub new: Option<SentRow>,
+    /// That of the new row, if its table has [marks](silt_core::marks).
+    pub mark: u32,
+    /// The columns whose `Unchanged` keeps whatever is stored, even a null.
+    kept: Vec<usize>,
 }
 
 impl SentChange {
     pub fn new(old: Option<SentRow>, new: Option<SentRow>) -> Self {
-        Self { old, new }
+        Self { old, new, mark: 0, kept: Vec::new() }
+    }
+
+    pub fn marked(self, mark: u32) -> Self {
+        Self { mark, ..self }
+    }
+
+    pub fn keeping(self, kept: Vec<usize>) -> Self {
+        Self { kept, ..self }
     }
 }
 
-/// PostgreSQL moves the largest values out of a row of over 2 kB. It would take dozens of values for one this short to be among them.
-const NEVER_LARGE_BYTES: usize = 100;
-/// Where Debezium usually has a stand-in, a null is doubted only after a value that would take half of such a row.
-const SURELY_LARGE_BYTES: usize = 1000;
-/// An array of enums is known to have none, so a tenth of the row is enough. A label takes four bytes there, whatever its text.
-const MANY_LABELS: usize = 50;
-/// Either is also doubted if it would take most of the row, with those values that PostgreSQL need not have moved out first.
-const CROWDED_ROW_BYTES: usize = 1500;
-
-/// Debezium has one for these arrays, but not for others that look the same in a record, such as those of enums or addresses.
-fn usually_has_stand_in(ty: ColumnType) -> bool {
-    use ColumnType::*;
-    matches!(ty, Array(_))
-        && matches!(ty.item(), Text | Varchar { .. } | Char { .. } | Json | Jsonb | Bytea | Uuid | Int | BigInt | Date)
-}
+/// PostgreSQL may keep a value of over 24 bytes out of its row. Any array with an item has that many there, and a number or a string
+/// of bits only if it has more than this here.
+const NEVER_LARGE_BYTES: usize = 14;
 
 /// The text of each column of a key.
 type SentKey = Vec<Bytes>;
 
 struct GatheredRow {
     values: SentRow,
+    mark: u32,
+    kept: Vec<usize>,
     /// The key under which the workspace has the values that are still `Unchanged`.
     stored_as: Option<SentKey>,
 }
@@ -172,6 +179,8 @@ pub(crate) struct MirrorChanges {
     write: TableWrite,
     /// They come after those that are encoded. `None` is a delete.
     gathered: HashMap<SentKey, Option<GatheredRow>>,
+    /// That of the last row among them. They all lack the same columns.
+    gathered_mark: Option<u32>,
 }
 
 impl MirrorChanges {
@@ -182,6 +191,7 @@ impl MirrorChanges {
             encoded: MirrorRows::new(run, mirror, origin)?,
             write: TableWrite::new(mirror, None),
             gathered: HashMap::new(),
+            gathered_mark: None,
         })
     }
 
@@ -207,86 +217,87 @@ impl MirrorChanges {
         ))
     }
 
-    /// `labels` counts the old value's items if they are enums. `old_row` has the bytes of each value that the row had.
-    fn check_truly_null(
-        &self,
-        column: usize,
-        labels: Option<usize>,
-        old_value: &[u8],
-        old_row: impl Iterator<Item = usize>,
-    ) -> Result<()> {
-        // A far larger value stays in the row only if it compresses to less than this one.
-        let kept_bytes: usize =
-            old_row.map(|bytes| if bytes <= 2 * old_value.len() { bytes } else { old_value.len() }).sum();
-        let is_likely_null = usually_has_stand_in(self.origin.columns[column].held_as)
-            && old_value.len() <= SURELY_LARGE_BYTES
-            && labels.is_none_or(|labels| labels <= MANY_LABELS)
-            && kept_bytes <= CROWDED_ROW_BYTES;
-        if is_likely_null || old_value.len() <= NEVER_LARGE_BYTES {
+    /// A null that may stand for an unchanged value is surely true only if the old value is small.
+    fn check_truly_null(&self, column: usize, old_value: Datum<'_>) -> Result<()> {
+        let column = &self.origin.columns[column];
+        let is_small = match column.held_as {
+            ColumnType::Array(_) => old_value.length_bytes() == 0,
+            _ => old_value.length_bytes() <= NEVER_LARGE_BYTES,
+        };
+        if is_small {
             return Ok(());
         }
-        Err(cannot_follow(format!(
-            "{}.{} is null, which for a large value of its type may mean that it has not changed: give the table REPLICA IDENTITY FULL",
-            self.origin.name, self.origin.columns[column].name
-        )))
+        let why = "which for a large value of its type may mean that it has not changed";
+        Err(Error::invalid(SqlState::NULL_NOT_ALLOWED, format!("{}.{} is null, {why}", self.origin.name, column.name)))
     }
 
-    pub fn add(&mut self, SentChange { old, new }: SentChange) -> Result<()> {
-        if old.iter().chain(&new).any(|row| row.len() != self.encoded.width()) {
+    pub fn must_hold_again(&self, change: &SentChange) -> bool {
+        change.new.is_some() && self.encoded.marks.as_ref().is_some_and(|marks| marks.must_hold_again(change.mark))
+    }
+
+    /// A gathered row can hand a value down to the next only if neither lacks it. Otherwise the next must read it as it is stored.
+    pub fn must_be_written_before(&self, change: &SentChange) -> bool {
+        let (Some(marks), Some(last), Some(new)) = (&self.encoded.marks, self.gathered_mark, &change.new) else {
+            return false;
+        };
+        let mut left_out = self.encoded.targets.iter().zip(new).filter(|(_, value)| **value == SentValue::Unchanged);
+        !marks.lack_the_same(last, change.mark)
+            || !change.kept.is_empty()
+            || left_out.any(|(&column, _)| marks.lacks(change.mark, column))
+    }
+
+    pub fn add(&mut self, change: SentChange) -> Result<()> {
+        if change.old.iter().chain(&change.new).any(|row| row.len() != self.encoded.width()) {
             return Err(malformed());
         }
-        if self.reads_rows() || new.as_ref().is_some_and(|new| new.iter().any(SentValue::needs_old_row)) {
-            return self.gather(old, new);
+        if self.reads_rows() || change.new.as_ref().is_some_and(|new| new.iter().any(SentValue::needs_old_row)) {
+            return self.gather(change);
         }
+        let SentChange { old, new, mark, .. } = change;
         if let Some(old) = old {
             let key = self.key_of(&old)?;
             if new.as_ref().map(|new| self.key_of(new)).transpose()?.is_none_or(|new_key| new_key != key) {
                 self.encoded.delete(&self.key_columns, &key)?;
             }
         }
-        new.map_or(Ok(()), |new| self.upsert(&new, &[]))
+        new.map_or(Ok(()), |new| self.upsert(&new, mark, &[], &[]))
     }
 
-    fn upsert(&mut self, values: &SentRow, stored: &[Datum<'_>]) -> Result<()> {
-        let mut kept = Vec::new();
+    fn upsert(&mut self, values: &SentRow, mark: u32, as_stored: &[usize], stored: &[Datum<'_>]) -> Result<()> {
+        self.encoded.marks.iter_mut().for_each(|marks| marks.mark = mark);
         for (column, value) in values.iter().enumerate() {
             let out = &mut self.encoded;
+            if let (SentValue::Unchanged, Some(marks)) = (value, &mut out.marks)
+                && marks.inherit(&mut out.rows, out.targets[column], stored, as_stored.contains(&column))?
+            {
+                continue;
+            }
             match value {
                 SentValue::Null => out.set(column, None)?,
                 SentValue::Text(text) => out.set(column, Some(text))?,
                 SentValue::Unchanged
                     if matches!(stored[out.targets[column]], Datum::Null) && !self.origin.topic.name.is_empty() =>
                 {
-                    kept.push(self.former_holder(column, stored).ok_or_else(|| self.value_is_missing(column))?);
-                    self.encoded.set(column, None)?;
+                    return Err(self.value_is_missing(column));
                 }
                 SentValue::Unchanged => out.rows.set(out.targets[column], stored[out.targets[column]]),
-                SentValue::NullOrUnchanged { is_of_enums } => {
+                SentValue::NullOrUnchanged => {
                     out.set(column, None)?;
-                    if let Some(Datum::Bytes(old_value)) = stored.get(out.targets[column]) {
-                        let bytes = |value: &Datum<'_>| match value {
-                            Datum::Null => 0,
-                            Datum::Bytes(bytes) => bytes.len(),
-                            _ => size_of::<u64>(),
-                        };
-                        let labels = is_of_enums
-                            .then(|| decode_items(Class::Bytes, old_value, &mut Vec::new()).unwrap_or(usize::MAX));
-                        self.check_truly_null(column, labels, old_value, stored.iter().map(bytes))?;
+                    let target = out.targets[column];
+                    let may_be_elsewhere = out.marks.as_ref().is_some_and(|marks| marks.may_be_renamed(target, stored));
+                    let columns = &self.write.table.schema.columns;
+                    for (at, &old_value) in stored.iter().enumerate() {
+                        if at == target || (may_be_elsewhere && columns[at].ty == columns[target].ty) {
+                            self.check_truly_null(column, old_value)?;
+                        }
                     }
                 }
             }
         }
-        kept.into_iter().for_each(|former| self.encoded.rows.set(former, stored[former]));
         self.encoded.upsert()
     }
 
-    /// The mirror's column that may have this one's value under an older name. While a row has only that, the source's `error` says so.
-    fn former_holder(&self, column: usize, stored: &[Datum<'_>]) -> Option<usize> {
-        let history = self.origin.topic.columns.get(column).filter(|it| it.may_lack_values)?;
-        Some(self.encoded.targets[history.renamed_from?]).filter(|&former| !matches!(stored[former], Datum::Null))
-    }
-
-    fn gather(&mut self, old: Option<SentRow>, new: Option<SentRow>) -> Result<()> {
+    fn gather(&mut self, SentChange { old, new, mark, kept }: SentChange) -> Result<()> {
         let old_key = self.key_of(old.as_ref().or(new.as_ref()).ok_or_else(malformed)?)?;
         let replaced = self.gathered.insert(old_key.clone(), None);
         let Some(mut values) = new else { return Ok(()) };
@@ -306,20 +317,10 @@ impl MirrorChanges {
                         (SentValue::Unchanged, SentValue::Null) if !self.origin.topic.name.is_empty() => {
                             return Err(self.value_is_missing(column));
                         }
-                        (SentValue::Unchanged, old) | (SentValue::NullOrUnchanged { .. }, old @ SentValue::Null) => {
-                            *new = old
-                        }
-                        (&SentValue::NullOrUnchanged { is_of_enums }, SentValue::Text(old_value)) => {
-                            let count = || {
-                                input::array_items(&String::from_utf8_lossy(&old_value))
-                                    .map_or(usize::MAX, |it| it.len())
-                            };
-                            self.check_truly_null(
-                                column,
-                                is_of_enums.then(count),
-                                &old_value,
-                                replaced.values.iter().map(SentValue::text_bytes),
-                            )?;
+                        (SentValue::Unchanged, old) | (SentValue::NullOrUnchanged, old @ SentValue::Null) => *new = old,
+                        (SentValue::NullOrUnchanged, SentValue::Text(text)) => {
+                            let ty = self.origin.columns[column].held_as;
+                            self.check_truly_null(column, input::text(ty, &text, &TimeZone::utc(), &mut Vec::new())?)?;
                             *new = SentValue::Null;
                         }
                         _ => {}
@@ -328,7 +329,8 @@ impl MirrorChanges {
                 replaced.stored_as
             }
         };
-        self.gathered.insert(self.key_of(&values)?, Some(GatheredRow { values, stored_as }));
+        self.gathered.insert(self.key_of(&values)?, Some(GatheredRow { values, mark, kept, stored_as }));
+        self.gathered_mark = Some(mark);
         Ok(())
     }
 
@@ -368,7 +370,7 @@ impl MirrorChanges {
         let (keys, mirror) = (keys_of(&wanted.take_batch())?, self.write.table.clone());
         let snapshot = workspace.snapshot().await?;
         let mut stored_rows = RowsByKey::new(workspace.writes().len(), &mirror, &snapshot, &keys);
-        for GatheredRow { values, stored_as } in gathered.values().flatten() {
+        for GatheredRow { values, mark, kept, stored_as } in gathered.values().flatten() {
             let (stored_row, mut stored);
             stored = Vec::new();
             if stored_as.is_some() {
@@ -379,19 +381,31 @@ impl MirrorChanges {
                     None => return Err(self.row_is_missing()),
                 }
             }
-            self.upsert(values, &stored)?;
+            self.upsert(values, *mark, kept, &stored)?;
             self.make_room(workspace).await?;
         }
         self.push(workspace).await
     }
 
-    /// Whether the workspace has a row with the key of this one, and with its other values that are not null.
-    pub async fn finds(mut self, workspace: &mut Workspace, row: &SentRow) -> Result<bool> {
+    /// The row that the workspace has under this one's key.
+    async fn stored_row(&mut self, workspace: &mut Workspace, row: &SentRow) -> Result<Option<Bytes>> {
         self.encoded.delete(&self.key_columns, &self.key_of(row)?)?;
         let keys = keys_of(&self.encoded.take_batch())?;
         let snapshot = workspace.snapshot().await?;
         let mut stored_rows = RowsByKey::new(workspace.writes().len(), &self.write.table, &snapshot, &keys);
-        let Some(stored_row) = stored_rows.next(workspace.overlay()).await?.row else { return Ok(false) };
+        Ok(stored_rows.next(workspace.overlay()).await?.row)
+    }
+
+    pub async fn stored_mark(mut self, workspace: &mut Workspace, row: &SentRow) -> Result<Option<u32>> {
+        let Some(stored_row) = self.stored_row(workspace, row).await? else { return Ok(None) };
+        let mut stored = Vec::new();
+        row::decode(&self.write.table.schema, &stored_row, &mut stored)?;
+        Ok(Some(mark_of(&stored)))
+    }
+
+    /// Whether the workspace has a row with the key of this one, and with its other values that are not null.
+    pub async fn finds(mut self, workspace: &mut Workspace, row: &SentRow) -> Result<bool> {
+        let Some(stored_row) = self.stored_row(workspace, row).await? else { return Ok(false) };
         let (schema, mut stored) = (&self.write.table.schema, Vec::new());
         row::decode(schema, &stored_row, &mut stored)?;
         Ok(row.iter().zip(&self.encoded.targets).all(|(value, &at)| match value {

@@ -35,6 +35,7 @@ pub(crate) fn schema_of(table: &OriginTable, shard_column: Option<&str>) -> Sche
 }
 
 /// The same for a new copy. Its columns have the ids that they have in the `altered` mirror, since comments go by those.
+/// It keeps the sort key that a user has chosen.
 pub(crate) fn schema_like(table: &OriginTable, altered: &Schema) -> Schema {
     let mut schema = Schema::new(&[], 0);
     schema.next_column = altered.next_column;
@@ -44,6 +45,10 @@ pub(crate) fn schema_like(table: &OriginTable, altered: &Schema) -> Schema {
         schema.columns.push(Column::new(id, &column.name, column.held_as));
     }
     add_key(&mut schema, table, 0);
+    let can_sort = |&id: &ColumnId| schema.column(id).is_some_and(|column| column.ty.compares_as_stored());
+    if altered.order_by != altered.key && altered.order_by.iter().all(can_sort) {
+        schema.order_by.clone_from(&altered.order_by);
+    }
     schema
 }
 

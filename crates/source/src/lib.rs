@@ -20,6 +20,7 @@ mod copy_rows;
 mod doubts;
 mod follow;
 mod followed;
+mod held;
 mod home;
 mod install;
 mod kafka;
@@ -41,6 +42,7 @@ mod task;
 mod tls;
 mod verdict;
 
+pub use self::held::GapKeeper;
 pub use self::kafka::table_of_topic;
 pub use self::manage::{NewSource, OriginName, add_table, add_topics, create_source, reconnect};
 pub use self::node::AlterTable;

@@ -94,6 +94,11 @@ impl SourceNode {
                 metrics::gauge!("silt_sources", "state" => state)
                     .set(states.iter().filter(|it| **it == state).count() as f64);
             }
+            let sources = mine.iter().filter_map(|(task, _)| catalog.sources.by_task.get(task));
+            let mirrors = sources.flat_map(|source| &source.tables).filter_map(|it| catalog.tables.get(&it.mirror));
+            let mirrors = BTreeMap::from_iter(mirrors.map(|mirror| (mirror.id, mirror)));
+            let held: usize = mirrors.into_values().map(|mirror| mirror.schema.held_columns().count()).sum();
+            metrics::gauge!("silt_source_held_columns").set(held as f64);
             drop(catalog);
             if !mine.is_empty()
                 && let Ok(all) = self.log().source_progress().await

@@ -12,7 +12,7 @@ use silt_core::catalog::{Catalog, MirrorState, MirroredTable, OriginTable, Table
 use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnType, ConstraintKind, Error, Result, Schema, Value};
 use silt_log::Alteration;
-use silt_log::ddl::Premise;
+use silt_log::ddl::{Premise, own_column};
 use silt_query::RowStream;
 use silt_txn::table_write::KeySelection;
 use silt_txn::table_writer::TableWriter;
@@ -47,7 +47,7 @@ pub(crate) fn may_join(catalog: &Catalog, mirror: &Table, shard_column: &str) ->
     // Otherwise any user could make a table of that name, and be given the source's rows.
     catalog.access.is_superuser(catalog.access.relation(&mirror.name).owner)
         && (&*first.name, first.ty, first.id) == (shard_column, ColumnType::Text, schema.key[0])
-        && schema.columns.iter().all(is_plain)
+        && schema.visible_columns().iter().all(is_plain)
         && schema.version_column.is_none()
         && schema.constraints.iter().all(|it| matches!(it.kind, ConstraintKind::PrimaryKey))
 }
@@ -158,7 +158,7 @@ pub(crate) fn unused_columns(catalog: &Catalog, mirror: &Table) -> Vec<String> {
     let copied = catalog.sources.rewrites(mirror.id).flat_map(|rewrite| &rewrite.columns);
     let used = BTreeSet::from_iter(followed.map(|column| &column.name).chain(copied));
     let is_unused = |it: &&Column| !mirror.schema.key.contains(&it.id) && !used.contains(&it.name);
-    mirror.schema.columns.iter().filter(is_unused).map(|column| column.name.clone()).collect()
+    mirror.schema.visible_columns().iter().filter(is_unused).map(|column| column.name.clone()).collect()
 }
 
 /// Queries the table as the transaction has it, with the rows of its hidden shards too.
@@ -180,11 +180,11 @@ pub(crate) async fn search(
 
 /// Whether any row has a value in the column, as those of a shard that has been dropped may.
 pub(crate) async fn has_values(workspace: &mut Workspace, mirror: &Arc<Table>, column: &str) -> Result<bool> {
-    let field = syntax::field("shared", &mirror.schema.columns[syntax::column(mirror, column)?]);
+    let field = syntax::field("shared", own_column(&mirror.name, &mirror.schema, column)?);
     has_any(workspace, mirror, Expr::IsNotNull(field.into())).await
 }
 
-async fn has_any(workspace: &mut Workspace, mirror: &Arc<Table>, filter: Expr) -> Result<bool> {
+pub(crate) async fn has_any(workspace: &mut Workspace, mirror: &Arc<Table>, filter: Expr) -> Result<bool> {
     let rows = search(workspace, mirror, vec![syntax::field("shared", &mirror.schema.columns[0])], filter).await;
     // Another shard may have dropped it just now.
     rows.map_err(Error::retry)?.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await

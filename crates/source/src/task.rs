@@ -19,7 +19,7 @@ use crate::postgres::connection::OriginConnection;
 use crate::postgres::inspect::{ServerIdentity, identify};
 use crate::postgres::slot::{self, SlotState};
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow, is_lasting};
-use crate::{home, kafka, mysql, rewrite, shards};
+use crate::{held, home, kafka, mysql, rewrite, shards};
 
 /// Lets this query node run sources. It must keep polling what this returns.
 pub fn serve(
@@ -55,6 +55,9 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
     if run.source.kind() == SourceKind::Postgres {
         home::disown_if_copied(&mut run).boxed().await?;
     }
+    if run.source.kind() == SourceKind::Kafka {
+        kafka::upgrade(&mut run).boxed().await?;
+    }
     match run.source.state {
         SourceState::Dropping => return clean_up(&mut run, owns_slot).await,
         SourceState::Failed => {}
@@ -84,12 +87,11 @@ async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
                 // Pieces of this run may still be on their way, and only a new claim shuts them out.
                 return Err(Error::retry("a shard has stopped, and its next run removes what it has left"));
             }
-            return std::future::pending().await;
+            return held::keep(&mut run).boxed().await.map(drop);
         }
     }
     rewrite::settle(&mut run).await?;
-    // ALTER SOURCE or DROP SOURCE ends this run.
-    std::future::pending().await
+    held::keep(&mut run).boxed().await.map(drop)
 }
 
 async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
@@ -122,6 +124,7 @@ async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
     loop {
         rewrite::settle(run).await?;
         rewrite::wait_for_namesakes(run).await?;
+        held::settle(run).boxed().await?;
         let outcome = match run.source.kind() {
             SourceKind::Kafka => kafka::mirror(run).boxed().await.map_err(SourceSetback::Error),
             SourceKind::Mysql => mysql::mirror(run).boxed().await,

@@ -9,17 +9,14 @@ pub mod batch_rows;
 pub mod cancel;
 pub mod catalog_types;
 pub mod deep_subqueries;
-pub mod enclosed_queries;
 pub mod error;
 pub mod functions;
 pub mod lexical;
 pub mod plan_walk;
 pub mod print;
-pub mod reading_order;
 pub mod scratch;
 pub mod stored_dates;
 pub mod types;
-pub mod view_forms;
 pub mod walk;
 
 pub use self::types::{Parameter, PgType, TimeZone};

@@ -17,6 +17,9 @@ use futures::{FutureExt, StreamExt, stream};
 
 use crate::batch_rows::{BatchRowLimit, bytes_of_rows, bytes_of_values};
 
+/// The name by which the pool knows the memory that functions work in.
+pub const FUNCTION_RESULT: &str = "a function's result";
+
 tokio::task_local! {
     static SCRATCH: Arc<TaskMemory>;
 }
@@ -31,8 +34,7 @@ struct TaskMemory {
 }
 
 impl TaskMemory {
-    fn beside(reservation: &MemoryReservation, batch_rows: Arc<BatchRowLimit>) -> Arc<Self> {
-        let (largest_result, kept) = (reservation.new_empty(), reservation.new_empty());
+    fn new(largest_result: MemoryReservation, kept: MemoryReservation, batch_rows: Arc<BatchRowLimit>) -> Arc<Self> {
         Arc::new(Self { largest_result, kept, asked_bytes: 0.into(), batch_rows })
     }
 }
@@ -83,7 +85,8 @@ pub fn counted_in(
     batch_rows: Arc<BatchRowLimit>,
     start: impl FnOnce() -> Result<SendableRecordBatchStream>,
 ) -> Result<SendableRecordBatchStream> {
-    let scratch = TaskMemory::beside(&MemoryConsumer::new("a function's result").register(pool), batch_rows);
+    let [largest_result, kept] = [FUNCTION_RESULT, "large groups"].map(|name| MemoryConsumer::new(name).register(pool));
+    let scratch = TaskMemory::new(largest_result, kept, batch_rows);
     let mut batches = SCRATCH.sync_scope(scratch.clone(), start)?;
     let schema = batches.schema();
     let counted = stream::poll_fn(move |waker| {
@@ -99,7 +102,10 @@ pub fn counted_in(
 
 /// Gives a task that is about to be spawned a [`TaskMemory`] in its parent's pool.
 pub fn inherit<T: 'static>(task: BoxFuture<'static, T>) -> BoxFuture<'static, T> {
-    match SCRATCH.try_with(|parent| TaskMemory::beside(&parent.kept, parent.batch_rows.clone())) {
+    let beside = |parent: &Arc<TaskMemory>| {
+        TaskMemory::new(parent.largest_result.new_empty(), parent.kept.new_empty(), parent.batch_rows.clone())
+    };
+    match SCRATCH.try_with(beside) {
         Ok(scratch) => SCRATCH.scope(scratch, task).boxed(),
         Err(_) => task,
     }

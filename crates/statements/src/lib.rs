@@ -27,7 +27,9 @@ pub use self::ddl::access::verifier_of;
 pub use self::ddl::past_table::checkpoint_as_of;
 pub use self::ddl::past_view::refit_view;
 pub use self::scope::{scope, scope_of_resend, shows_lasting_changes};
-pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter};
+pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, keep_expiring};
+// Only the benchmarks in `tools/loops` use these from outside.
+pub use self::sql::{CopyDecoder, CopyStatement};
 pub use self::typed_ddl::apply_ddl;
 
 /// From now on, lets `COPY` use these stores, and runs tasks of every node's loads.

@@ -63,6 +63,8 @@ pub async fn scope_of_resend(
         // The owner of a schema may replace a table that it may not read.
         let may_read = committed.access.check_named(workspace.role(), &own.name, Privileges::SELECT).is_ok();
         let namesake = committed.table_named(own.name.clone());
+        // Its rows would be read without its policies, since the transaction's own table has none.
+        let namesake = namesake.filter(|it| !committed.is_bound(workspace.role(), it));
         namesake.filter(|it| may_read && !own.name.is_temporary() && have_same_column_names(it, own))
     };
     // A view follows its table through a renaming and a name does not, so only the committed catalog has both right.

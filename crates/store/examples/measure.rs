@@ -43,9 +43,9 @@ async fn main() -> Result<()> {
     }
 
     let cache = Cache::in_memory(4 << 30);
-    (0..10_000u64).for_each(|key| cache.insert(key, Block(Arc::new(key))));
+    (0..10_000u32).for_each(|key| cache.insert(key, Block(Arc::new(key.into()))));
     let start = Instant::now();
-    let hits = (0..10_000_000).filter(|turn| cache.get(&(turn * 7919 % 10_000)).is_some()).count();
+    let hits = (0..10_000_000).filter(|turn| cache.get(&(turn % 10_000 * 7919 % 10_000)).is_some()).count();
     println!("a cache hit: {:?}", start.elapsed() / hits as u32);
     Ok(())
 }

@@ -22,6 +22,9 @@ const REFUSALS: [(&str, &str); 10] = [
     ("AuthorizationHeaderMalformed", "the bucket is in another region; check AWS_REGION"),
 ];
 
+const KMS_REFUSALS: [&str; 4] =
+    ["KMS.DisabledException", "KMS.NotFoundException", "KMS.KMSInvalidStateException", "KMS.InvalidKeyUsageException"];
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreProblem {
     /// The store has answered that the key, the bucket or the region is wrong.
@@ -39,9 +42,17 @@ impl StoreProblem {
     pub(crate) fn of(error: &object_store::Error) -> Self {
         let message = error.to_string();
         if let Some(code) = s3_code(&message) {
+            let reason = between(&message, "<Message>", "</Message>").unwrap_or("");
             return match REFUSALS.iter().find(|(known, _)| *known == code) {
+                // Only Amazon's own words say which action is denied, and that may be one of KMS.
+                Some((_, advice)) if code == "AccessDenied" && reason.contains(':') => {
+                    Self::Refused(format!("{advice} ({code}): {reason}"))
+                }
                 Some((_, advice)) => Self::Refused(format!("{advice} ({code})")),
-                None => Self::Away(format!("{code}: {}", between(&message, "<Message>", "</Message>").unwrap_or(""))),
+                None if KMS_REFUSALS.contains(&code) => {
+                    Self::Refused(format!("the bucket's encryption key cannot be used ({code}): {reason}"))
+                }
+                None => Self::Away(format!("{code}: {reason}")),
             };
         }
         if message.contains("169.254.169.254") {
@@ -86,6 +97,18 @@ pub(crate) fn is_absent_object(error: &object_store::Error) -> bool {
 /// Whether this is a 404 that the store itself may not have sent.
 pub(crate) fn is_bare_404(message: &str) -> bool {
     http_status(message) == Some(404) && s3_code(message).is_none()
+}
+
+/// Whether the store, or the service that has its encryption keys, asks for fewer requests.
+pub(crate) fn is_throttling(message: &str) -> bool {
+    message.contains("SlowDown")
+        || message.contains("Too Many Requests")
+        || s3_code(message).is_some_and(|code| code.contains("Throttl") || code == "RequestLimitExceeded")
+}
+
+/// Whether this is a 503 that does not say why. That is how S3 throttles a `HEAD`, and how a gateway reports an outage.
+pub(crate) fn is_bare_503(message: &str) -> bool {
+    http_status(message) == Some(503) && s3_code(message).is_none()
 }
 
 fn between<'a>(text: &'a str, start: &str, end: &str) -> Option<&'a str> {

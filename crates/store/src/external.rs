@@ -23,7 +23,7 @@ use silt_core::access::denied;
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, ObjectName, Result};
 
-use crate::diagnosis::{StoreProblem, http_status, is_absent_object, is_bare_404, s3_code};
+use crate::diagnosis::{StoreProblem, http_status, is_absent_object, is_bare_404, is_throttling, s3_code};
 use crate::location::{BucketLocation, LocationPolicy};
 use crate::request::AttemptFailure;
 use crate::store::if_present;
@@ -258,7 +258,7 @@ fn failure(error: object_store::Error) -> AttemptFailure {
     match status {
         // The library cannot list a folder in which a name has `//`, `/./` or a control character.
         _ if matches!(error, object_store::Error::InvalidPath { .. }) => refusal(SqlState::INVALID_PARAMETER, &message),
-        _ if is_bare_404(&message) => error.into(),
+        _ if is_bare_404(&message) || status == Some(400) && is_throttling(&message) => error.into(),
         _ if s3_code(&message) == Some("InvalidObjectState") => refusal(SqlState::OUT_OF_SEQUENCE, &advice()),
         _ if s3_code(&message) == Some("ExpiredToken") => refusal(SqlState::NOT_ALLOWED, &advice()),
         Some(401 | 403) => refusal(SqlState::NOT_ALLOWED, "the store refuses the node's credentials"),

@@ -23,7 +23,7 @@ mod store;
 mod upload;
 mod window;
 
-pub use self::cache::{Cache, CacheKey, CacheSettings, Cached, ObjectCopies};
+pub use self::cache::{Cache, CacheKey, CacheSettings, Cached, DiskQueue, ObjectCopies, StoredValue, WriteAllowance};
 pub use self::diagnosis::StoreProblem;
 pub use self::external::{ExternalObject, ExternalStore, ExternalStores};
 pub use self::location::BucketLocation;

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::StoreSettings;
 use crate::concurrency::ConcurrencyLimit;
-use crate::diagnosis::{RecentFailures, StoreProblem, is_bare_404};
+use crate::diagnosis::{RecentFailures, StoreProblem, is_bare_404, is_bare_503, is_throttling};
 use crate::hedging::{Hedging, LatencyClass};
 use crate::pacing::Pacer;
 use crate::window::TransferWindow;
@@ -57,6 +57,8 @@ pub(crate) struct StoreRequest {
 pub(crate) enum AttemptFailure {
     Throttled(String),
     Transient(String),
+    /// It is either of those two, so it shrinks the limits and also counts towards an outage.
+    Unavailable(String),
     /// The key, the bucket or the region is wrong.
     Refused(String),
     Permanent(Error),
@@ -78,7 +80,8 @@ impl From<object_store::Error> for AttemptFailure {
             NotFound { .. } => Self::Permanent(Error::corrupt(message)),
             PermissionDenied { .. } | Unauthenticated { .. } => Self::Refused(explanation),
             InvalidPath { .. } | NotImplemented { .. } => Self::Permanent(Error::internal(message)),
-            _ if message.contains("SlowDown") || message.contains("Too Many Requests") => Self::Throttled(explanation),
+            _ if is_throttling(&message) => Self::Throttled(explanation),
+            _ if is_bare_503(&message) => Self::Unavailable(explanation),
             _ => Self::Transient(explanation),
         }
     }
@@ -138,11 +141,19 @@ impl RequestSender {
                         // To a client this is an outage, which ends when the operator mends the key or the clock.
                         return Err(Error::retry(format!("the object store refused the request: {why}")));
                     }
+                    Err(AttemptFailure::Throttled(why)) if self.insists_on(request) => {
+                        pause = FIRST_BACKOFF;
+                        why
+                    }
                     Err(AttemptFailure::Throttled(why)) if request.priority != Priority::Query => {
                         pause = LONGEST_BACKGROUND_BACKOFF.min(backoff * BACKGROUND_BACKOFF_FACTOR);
                         why
                     }
-                    Err(AttemptFailure::Throttled(why) | AttemptFailure::Transient(why)) => why,
+                    Err(
+                        AttemptFailure::Throttled(why)
+                        | AttemptFailure::Transient(why)
+                        | AttemptFailure::Unavailable(why),
+                    ) => why,
                 };
                 counter!("silt_store_retries_total", "kind" => request.kind).increment(1);
                 sleep(self.random.jitter(pause)).await;
@@ -155,6 +166,11 @@ impl RequestSender {
             counter!("silt_store_timeouts_total", "kind" => request.kind).increment(1);
             Err(Error::retry(format!("the object store is away: {last_failure}")))
         })
+    }
+
+    fn insists_on(&self, request: StoreRequest) -> bool {
+        // A loader reads footers and bitmaps as background work, after it has waited for its turn.
+        request.priority != Priority::Query && self.pacer.is_insisting()
     }
 
     async fn pace(&self, request: StoreRequest) {
@@ -170,7 +186,8 @@ impl RequestSender {
     {
         let _background_permit =
             if request.priority != Priority::Query { Some(self.background.acquire().await) } else { None };
-        let _permit = self.all.acquire().await;
+        // That limit is at its lowest, and the node's own queries fill its queue.
+        let _permit = if self.insists_on(request) { None } else { Some(self.all.acquire().await) };
         let class = LatencyClass::of(request.kind, request.size_bytes);
         let started = Instant::now();
 
@@ -183,7 +200,9 @@ impl RequestSender {
                 () = self.wait_to_hedge(request, class, hedges) => None,
             };
             match outcome {
-                Some(Err(AttemptFailure::Throttled(_) | AttemptFailure::Transient(_))) if !attempts.is_empty() => {}
+                Some(Err(
+                    AttemptFailure::Throttled(_) | AttemptFailure::Transient(_) | AttemptFailure::Unavailable(_),
+                )) if !attempts.is_empty() => {}
                 Some(outcome) => break outcome?,
                 None => {
                     counter!("silt_store_hedges_total", "kind" => request.kind).increment(1);
@@ -227,18 +246,22 @@ impl RequestSender {
         let outcome =
             outcome.unwrap_or_else(|_| Err(AttemptFailure::Transient(format!("no reply within {allowed:?}"))));
         match &outcome {
-            Err(AttemptFailure::Transient(why)) => self.failures.record(StoreProblem::Away(why.clone())),
+            Err(AttemptFailure::Transient(why) | AttemptFailure::Unavailable(why)) => {
+                self.failures.record(StoreProblem::Away(why.clone()))
+            }
             Err(AttemptFailure::Refused(why)) => self.failures.record(StoreProblem::Refused(why.clone())),
             Ok(_) | Err(AttemptFailure::Throttled(_) | AttemptFailure::Permanent(_)) => self.failures.clear(),
         }
-        if let Err(AttemptFailure::Throttled(_)) = outcome {
+        if let Err(AttemptFailure::Throttled(_) | AttemptFailure::Unavailable(_)) = outcome {
             counter!("silt_store_throttled_total").increment(1);
             // Background work gives way whoever was refused. Queries give way only to their own refusals.
             if request.priority == Priority::Query {
                 self.all.throttled();
             }
             self.pacer.throttled();
-            self.background.throttled();
+            if !self.pacer.is_insisting() {
+                self.background.throttled();
+            }
             self.hedging.lock().throttled();
         }
         outcome

@@ -137,6 +137,18 @@ impl Store {
         Ok(Self { s3: Some(s3.clone()), prefix, address, bucket, ..Self::new(s3, Random::from_os()) })
     }
 
+    /// Fails for a kind of bucket that a cluster cannot run on, although its first requests would succeed. It sends nothing.
+    pub fn check_kind(&self) -> Result<()> {
+        let bucket = self.url_and_endpoint().0.strip_prefix("s3://").and_then(|place| place.split('/').next());
+        // Amazon reserves these endings for directory buckets and for their access points.
+        if bucket.is_some_and(|name| name.ends_with("--x-s3") || name.ends_with("--xa-s3")) {
+            return Err(Error::unsupported(
+                "it is a directory bucket (S3 Express), which cannot list from a given name and is kept in one zone; use a general purpose bucket",
+            ));
+        }
+        Ok(())
+    }
+
     #[must_use]
     pub fn with_settings(self, settings: StoreSettings) -> Self {
         Self { sender: Arc::new(RequestSender::new(settings, self.random.clone())), ..self }
@@ -169,9 +181,10 @@ impl Store {
     }
 
     /// The same store, for filling a cache ahead of need. Its requests are background work, and are also
-    /// [paced](crate::pacing), because many nodes may be doing the same.
+    /// [paced](crate::pacing), because this many nodes may be doing the same.
     #[must_use]
-    pub fn paced(&self) -> Self {
+    pub fn paced(&self, nodes: usize) -> Self {
+        self.sender.pacer.set_nodes(nodes);
         Self { priority: Priority::Paced, ..self.clone() }
     }
 
@@ -215,6 +228,11 @@ impl Store {
     /// others may come to wait for that request.
     pub async fn wait_for_turn(&self) {
         self.sender.pacer.wait_for_turn().await;
+    }
+
+    /// Whether the store has refused a request of this process for its rate in the last few seconds.
+    pub fn has_lately_throttled(&self) -> bool {
+        self.sender.pacer.was_lately_throttled()
     }
 
     /// What has gone wrong with this process's latest requests, if they are failing. It sends nothing.

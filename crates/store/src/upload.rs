@@ -144,7 +144,11 @@ impl Store {
     ) {
         if finished.await.is_err() {
             let abort = || async { Ok(s3.abort_multipart(&path, &upload).await?) };
-            self.sender.send(self.request("abort_upload", 0, false), abort).await.ok();
+            let outcome = self.sender.send(self.request("abort_upload", 0, false), abort).await;
+            // The store answers 404 for an upload that it has forgotten.
+            if let Some(error) = outcome.err().filter(|error| error.kind != ErrorKind::Corrupt) {
+                tracing::warn!(%error, %path, "could not abort an upload, so its parts are left to the bucket's lifecycle rule");
+            }
         }
     }
 

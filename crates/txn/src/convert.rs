@@ -36,14 +36,12 @@ pub fn takes_same_writes(before: &Table, after: &Table) -> bool {
 pub fn gives_same_values(before: &Table, after: &Table) -> bool {
     let is_alike = |new: &Column| match before.schema.column(new.id) {
         Some(old) => {
-            // `setval` usually reads the table, and does not keep writers out in PostgreSQL either.
-            let is_renumbered = old.sequence().is_some() && new.sequence().is_some();
             let rounds_alike = old.ty == new.ty || (old.ty.is_held_like(new.ty) && old.ty != ColumnType::Real);
             old.second_digits == new.second_digits
                 && rounds_alike
                 // A column that has become a `CHAR(n)` would have trimmed the value, or refused it.
                 && old.ty.widens_to(new.ty)
-                && (old.default == new.default || is_renumbered)
+                && old.default == new.default
         }
         None => match &new.default {
             ColumnDefault::Constant(value) => *value == new.backfill,
@@ -75,30 +73,18 @@ pub fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> Result<
     Ok(())
 }
 
-/// Fails if a change would lose a value, had a dropped column first been copied to one that was added since `before_move`.
+/// Fails if others may have added a column, filled it from one that the changes have, and dropped that. They would have missed
+/// the uncommitted rows, and their `UPDATE` may have mapped any value to any other, so only the order of the `ALTER`s counts.
 ///
-/// A null is not lost if the new column gets a null too. It does not if it has a default, or if a partial update leaves it as it is.
-pub fn check_moved_values(batch: &Batch, written_in: &Schema, before_move: &Schema, table: &Table) -> Result<()> {
-    let is_dropped = |(_, column): &(usize, &Column)| table.schema.column(column.id).is_none();
-    let dropped = Vec::from_iter(written_in.columns.iter().enumerate().filter(is_dropped));
-    let mut added = table.schema.columns.iter().filter(|column| before_move.column(column.id).is_none());
-    let keeps_nulls = added.all(|column| column.backfill == Value::Null);
-    let mut values = Vec::new();
-    for change in batch.iter() {
-        let (row, named) = match change?.1.action {
-            Action::Delete => continue,
-            Action::Upsert { row } => (row, None),
-            Action::Merge { row, named, .. } => (row, Some(named)),
-        };
-        row::decode(written_in, row, &mut values)?;
-        let is_lost =
-            |index: usize| !keeps_nulls || !values[index].is_null() || named.is_some_and(|it| is_named(it, index));
-        if let Some((_, column)) = dropped.iter().find(|(index, _)| is_lost(*index)) {
-            let name = format!("{}.{}", table.name, column.name);
-            return Err(Error::retry(format!(
-                "{name} may have been copied and dropped meanwhile; nothing was written"
-            )));
-        }
+/// `first` is the schema that the transaction first wrote the table in. The changes may have been converted since.
+pub fn check_not_moved(first: &Schema, written_in: &Schema, table: &Table) -> Result<()> {
+    let now = &table.schema;
+    if now.moved_in > Some(first.version)
+        && now.columns.iter().any(|column| first.column(column.id).is_none())
+        && let Some(dropped) = written_in.columns.iter().find(|column| now.column(column.id).is_none())
+    {
+        let name = format!("{}.{}", table.name, dropped.name);
+        return Err(Error::retry(format!("{name} may have been copied and dropped meanwhile; nothing was written")));
     }
     Ok(())
 }

@@ -39,7 +39,7 @@ pub async fn refill(
     }
     for generator in writer.generators.iter_mut().filter(|generator| generator.needs_supply()) {
         let column = &writer.table.schema.columns[generator.column];
-        generator.supply = Some(match column.sequence() {
+        generator.supply = Some(match column.counter() {
             Some(_) => {
                 // A statement borrows as many as it has used, so what it cannot give back is less than it wrote.
                 let wanted = writer.rows_ended.clamp(1, MAX_DRAW);
@@ -105,7 +105,8 @@ pub fn assigned<'a>(expr: &'a Expr, column: &Column, bindings: &Bindings) -> Res
     let expr = match &column.default {
         _ if !syntax::is_default_keyword(expr) => Cow::Borrowed(expr),
         ColumnDefault::Constant(value) => return Ok(Assigned::Value(value.clone())),
-        ColumnDefault::Sequence(_) => return Ok(Assigned::Generated),
+        ColumnDefault::Counter(_) => return Ok(Assigned::Generated),
+        ColumnDefault::OldSequence(_) => return Err(Error::internal("a sequence has not been joined")),
         ColumnDefault::Expression(sql) => {
             let expr = stored::expression(sql)?;
             check_stored_dates(&expr, bindings.zone())?;
@@ -122,7 +123,7 @@ pub fn assigned<'a>(expr: &'a Expr, column: &Column, bindings: &Bindings) -> Res
 /// Whether an `INSERT` ignores the value that it gives to a column, in favour of the column's sequence. It fails if the
 /// column may not be given one.
 pub fn is_overridden(column: &Column, overriding: Overriding) -> Result<bool> {
-    match (column.sequence().map(|sequence| sequence.kind), overriding) {
+    match (column.counter().map(|pointer| pointer.kind), overriding) {
         (Some(SequenceKind::Always), Overriding::Nothing) => Err(syntax::generated_always(column)),
         (Some(SequenceKind::Always | SequenceKind::ByDefault), Overriding::UserValue) => Ok(true),
         _ => Ok(false),

@@ -14,14 +14,17 @@ use silt_core::{Error, Result};
 
 use crate::buffer::KeySet;
 use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
-use crate::values::rows::RowWriter;
 use crate::workspace::Workspace;
 
 /// Checks that the keys of an upsert are new where they must be, and makes the commit depend on that. The write is to be the next
-/// step.
-pub async fn require_new(workspace: &mut Workspace, writer: &mut RowWriter, write: &mut TableWrite) -> Result<()> {
+/// step. `generated` are those of its keys that came from a sequence.
+pub async fn require_new(
+    workspace: &mut Workspace,
+    generated: Option<KeySelection>,
+    write: &mut TableWrite,
+) -> Result<()> {
     let keys = match workspace.may_replace(&write.table).await? {
-        true => writer.take_generated_keys(),
+        true => generated,
         false => Some(Box::pin(keys_not_deleted_first(workspace, write)).await?),
     };
     let Some(keys) = keys else { return Ok(()) };

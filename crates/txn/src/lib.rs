@@ -18,6 +18,7 @@ mod catalog_view;
 pub mod checks;
 pub mod commit;
 pub mod convert;
+mod counters;
 pub mod defaults;
 mod displaced;
 pub mod generated_keys;
@@ -27,7 +28,6 @@ pub mod partial_update;
 mod pipeline;
 pub mod read_ahead;
 pub mod resources;
-pub mod sequences;
 pub mod table_write;
 pub mod table_writer;
 mod transaction;
@@ -46,10 +46,10 @@ use silt_log::{CommitDelay, Maintenance, SourcePosition};
 use silt_query::Engine;
 
 use self::buffer::Budgets;
+pub use self::counters::CurrentValues;
+use self::counters::NodeCounters;
 pub use self::pipeline::{Arrival, Upcoming};
 use self::resources::Resources;
-pub use self::sequences::CurrentValues;
-use self::sequences::NodeSequences;
 pub use self::table_writer::WriteMode;
 pub use self::transaction::Transaction;
 pub use self::workspace::needs_snapshot;
@@ -77,6 +77,10 @@ silt_core::settings! {
         pub max_read_set_keys: usize = 32_768,
         /// How long a commit is retried after conflicts. A statement outside a transaction block is not bound by this.
         pub retry_timeout: Duration = Duration::from_secs(120),
+        /// How often the tables that have a `ttl` are searched for expired rows.
+        pub expiry_interval: Duration = Duration::from_secs(60),
+        /// If the log nodes' clocks jump ahead by more than this, or the log stands still for as long, expiry is held.
+        pub max_clock_jump: Duration = Duration::from_secs(600),
     }
 }
 
@@ -89,7 +93,7 @@ impl TransactionManager {
         Self(Arc::new(Resources {
             engine,
             host,
-            sequences: Arc::new(NodeSequences::new()),
+            counters: Arc::new(NodeCounters::new()),
             budgets: Budgets::new(&settings),
             settings,
             objects: Default::default(),
@@ -138,6 +142,11 @@ impl TransactionManager {
     /// Pauses or resumes folds and compactions in the whole cluster.
     pub async fn set_folding(&self, role: RoleId, is_on: bool) -> Result<()> {
         self.alter_system(role, Maintenance::SetFolding(is_on)).await
+    }
+
+    /// Pauses or resumes the expiry of rows in the whole cluster. To resume it is to vouch for the clocks.
+    pub async fn set_expiry(&self, role: RoleId, is_on: bool) -> Result<()> {
+        self.alter_system(role, Maintenance::Expiry(silt_log::ExpiryCommand::Switch(is_on))).await
     }
 
     pub async fn set_foreign_keys(&self, role: RoleId, choice: ForeignKeys) -> Result<()> {

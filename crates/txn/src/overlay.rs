@@ -114,7 +114,7 @@ impl<'a> Overlay<'a> {
         Ok(Some((table.name.clone(), self.provider(&own, table, columns, snapshot, keys, memory).await?)))
     }
 
-    /// A table with all its columns, a hidden key included.
+    /// A table with all its columns, even those that are hidden or held.
     pub async fn with_key(
         &self,
         table: &Arc<Table>,
@@ -124,7 +124,7 @@ impl<'a> Overlay<'a> {
         let own = self.own(self.writes.len(), table.id);
         let is_as_stored = |stored: &Arc<Table>| stored.schema == table.schema && own.keeps_stored;
         if own.writes.is_empty() && snapshot.catalog().tables.get(&table.id).is_some_and(is_as_stored) {
-            return SiltTable::provider_with_key(self.resources.engine.reader(), snapshot, table.id);
+            return SiltTable::provider_with_key(self.resources.engine.reader(), snapshot, table.id, true);
         }
         self.provider(&own, table, &table.schema.columns, snapshot, &KeySelection::All, memory).await
     }
@@ -344,7 +344,9 @@ impl<'a> Overlay<'a> {
         let key_rows = entries.iter().map(|(key, _)| key_row(key)).collect::<Result<Vec<_>>>()?;
         let own_keys = table_of(&key, &Schema { columns: key.clone(), ..Schema::clone(schema) }, &key_rows)?;
 
-        let stored_rows = SiltTable::provider_with_key(self.resources.engine.reader(), snapshot, table.id)?;
+        let shows_marks = schema.marks.is_some() && shown.len() == schema.columns.len();
+        let stored_rows =
+            SiltTable::provider_with_key(self.resources.engine.reader(), snapshot, table.id, shows_marks)?;
         let as_altered =
             schema.columns.iter().map(|column| stored_column(column, &stored.schema)).collect::<Result<Vec<_>>>()?;
         let scan = |name: &str, provider| LogicalPlanBuilder::scan(name, provider_as_source(provider), None);
@@ -532,7 +534,7 @@ pub(crate) fn table_from<'a, R>(
     Ok(Arc::new(TypedRows { rows, types: shown.iter().map(|column| column.ty).collect() }))
 }
 
-/// The tables and views that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.
+/// The tables and views that a statement names, itself or through views and policies. A `WITH` query of the same name counts too, harmlessly.
 pub fn relations_behind<'a>(
     statement: &impl Tree,
     catalog: &'a Catalog,
@@ -543,17 +545,34 @@ pub fn relations_behind<'a>(
         named.extend(syntax::written(name).ok().and_then(|written| find(&written)));
         ControlFlow::<()>::Continue(())
     });
-    with_all_under(named, catalog)
+    with_all_read(named, catalog)
 }
 
 /// These tables and views, and all that those views read, however indirectly.
-pub fn with_all_under(mut unexplored: Vec<RelationName>, catalog: &Catalog) -> Vec<(RelationName, &Relation)> {
+pub fn with_all_under(names: Vec<RelationName>, catalog: &Catalog) -> Vec<(RelationName, &Relation)> {
+    explore(names, catalog, false)
+}
+
+/// The same, with all that the tables' policies read.
+pub fn with_all_read(names: Vec<RelationName>, catalog: &Catalog) -> Vec<(RelationName, &Relation)> {
+    explore(names, catalog, true)
+}
+
+fn explore(
+    mut unexplored: Vec<RelationName>,
+    catalog: &Catalog,
+    follows_policies: bool,
+) -> Vec<(RelationName, &Relation)> {
     let mut seen = BTreeSet::new();
     let mut relations = Vec::new();
     while let Some(name) = unexplored.pop() {
         let Some(relation) = catalog.names.get(&name).filter(|_| seen.insert(name.clone())) else { continue };
-        if let Relation::View(view) = relation {
-            unexplored.extend(view.depends_on.iter().cloned());
+        match relation {
+            Relation::View(view) => unexplored.extend(view.depends_on.iter().cloned()),
+            Relation::Table(id) => {
+                let policies = catalog.tables[id].row_security.policies.values().filter(|_| follows_policies);
+                unexplored.extend(policies.flat_map(|policy| policy.depends_on()).cloned());
+            }
         }
         relations.push((name, relation));
     }

@@ -11,7 +11,7 @@ use silt_store::ExternalStores;
 
 use crate::TxnSettings;
 use crate::buffer::Budgets;
-use crate::sequences::NodeSequences;
+use crate::counters::NodeCounters;
 
 #[derive(Clone)]
 pub struct Resources {
@@ -19,7 +19,7 @@ pub struct Resources {
     pub host: Host,
     pub settings: TxnSettings,
     pub budgets: Budgets,
-    pub(crate) sequences: Arc<NodeSequences>,
+    pub(crate) counters: Arc<NodeCounters>,
     /// Without it, `COPY` can use no object storage.
     pub objects: Arc<OnceLock<ObjectAccess>>,
     /// Without them, a source can have no password.

@@ -58,7 +58,10 @@ impl<'a> TableWriter<'a> {
         columns: &[&str],
     ) -> Result<Self> {
         let table = syntax::table(&*workspace.fresh_catalog().await?, table)?;
-        let columns = syntax::columns(&table, columns)?;
+        let columns = match workspace.claim {
+            Some(_) => syntax::stored_columns(&table, columns)?,
+            None => syntax::columns(&table, columns)?,
+        };
         if mode != WriteMode::Upsert {
             syntax::require_key(&table, "changing rows by key")?;
         }
@@ -70,7 +73,7 @@ impl<'a> TableWriter<'a> {
         workspace.authorize(&table, needed).await?;
         let schema = &table.schema;
         let generates_key = |index: usize| {
-            schema.columns[index].sequence().is_some()
+            schema.columns[index].counter().is_some()
                 && schema.key.contains(&schema.columns[index].id)
                 && !columns.contains(&index)
         };
@@ -129,7 +132,7 @@ impl<'a> TableWriter<'a> {
     pub async fn finish(mut self) -> Result<u64> {
         self.workspace.keep(&mut self.write, self.rows.take_batch()).await?;
         if self.mode == WriteMode::Upsert {
-            generated_keys::require_new(self.workspace, &mut self.rows, &mut self.write).await?;
+            generated_keys::require_new(self.workspace, self.rows.take_generated_keys(), &mut self.write).await?;
         }
         if self.mode == WriteMode::PartialUpdate {
             let missing = self.missing.first().map(|&index| self.write.table.schema.columns[index].id);

@@ -14,9 +14,9 @@ use silt_log::{CommitDelay, SourcePosition};
 use silt_scan::reader::ReadSnapshot;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
+use crate::counters::CurrentValues;
 use crate::pipeline::{Arrival, Upcoming};
 use crate::resources::Resources;
-use crate::sequences::CurrentValues;
 use crate::table_writer::{TableWriter, WriteMode};
 use crate::workspace::{Workspace, needs_snapshot};
 use crate::write_set::Savepoint;

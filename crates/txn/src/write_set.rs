@@ -10,7 +10,7 @@ use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
-use silt_core::{Column, Error, Lsn, Result, Schema, SchemaVersion, Sequence, TableId};
+use silt_core::{Column, Error, Lsn, Result, SchemaVersion, TableId};
 use silt_fence::{Confirmed, LoadFiles};
 use silt_host::Host;
 use silt_log::{Adoption, AdoptionKind, Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
@@ -65,19 +65,6 @@ pub(crate) struct SchemaSeen {
 impl SchemaSeen {
     fn at(snapshot: &Snapshot) -> Self {
         Self { since: snapshot.lsn, catalog: snapshot.catalog.clone() }
-    }
-
-    /// The table's schema at that time, if `ADD b`, `UPDATE … SET b = a` and `DROP a` may have run since, in separate transactions.
-    /// They would have missed the rows that were not yet committed, and an `UPDATE` that finds no row leaves no trace. A mirror has no
-    /// such `UPDATE`, and only repeats its source's.
-    fn schema_before_move(&self, now: &Table, snapshot: &Snapshot) -> Option<&Schema> {
-        let has_more = |one: &Schema, other: &Schema| one.columns.iter().any(|it| other.column(it.id).is_none());
-        let then = &self.catalog.tables.get(&now.id)?.schema;
-        let may_have_moved = has_more(then, &now.schema)
-            && has_more(&now.schema, then)
-            && now.schema.version.0 > then.version.0 + 1
-            && snapshot.catalog.sources.feeding(now.id).is_none();
-        may_have_moved.then_some(then)
     }
 }
 
@@ -361,15 +348,17 @@ impl WriteSet {
             if table.schema.migrated_in > Some(write.table.schema.version) {
                 return Err(Error::retry(format!("the rows of {name} were migrated meanwhile; nothing was written")));
             }
-            let has_lost = |sequence: &Sequence| !table.schema.has_sequence(sequence.id);
-            let was_renumbered = write.table.schema.columns.iter().filter_map(Column::sequence).any(has_lost);
-            if was_renumbered || table.schema.key != write.table.schema.key {
+            let has_lost_counter = |old: &Column| {
+                old.counter().is_some() && table.schema.column(old.id).is_none_or(|new| new.default != old.default)
+            };
+            if write.table.schema.columns.iter().any(has_lost_counter) || table.schema.key != write.table.schema.key {
                 return Err(Error::retry(format!(
                     "the key or a sequence of {name} was changed meanwhile; nothing was written"
                 )));
             }
             let first_seen = self.schemas_seen.iter().find(|((id, _), _)| *id == table.id);
-            let before_move = first_seen.and_then(|(_, seen)| seen.schema_before_move(table, snapshot)).cloned();
+            let first_seen = first_seen.and_then(|(_, seen)| seen.catalog.tables.get(&table.id));
+            convert::check_not_moved(&first_seen.unwrap_or(&write.table).schema, &write.table.schema, table)?;
             // A shard's values are the same whenever another shard widens their column, and nobody else writes its keys.
             let may_be_overtaken = !table.schema.has_hidden_key() && catalog.sources.feeding(table.id).is_none();
             if may_be_overtaken && !convert::gives_same_values(&write.table, table) {
@@ -391,9 +380,6 @@ impl WriteSet {
                 let mut batch = write.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 if becomes_partial {
                     batch = convert::as_partial_updates(&batch, &write.table.schema)?;
-                }
-                if let Some(before_move) = &before_move {
-                    convert::check_moved_values(&batch, &write.table.schema, before_move, table)?;
                 }
                 let batch = convert::convert(&batch, &write.table.schema, &table.schema)?;
                 convert::check_nulls(&batch, &write.table.schema, table)?;

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, Table};
-use silt_core::{Column, ColumnId, Error, RelationName, Result};
+use silt_core::{ColumnId, Error, RelationName, Result};
 use silt_log::{Ddl, Premise};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,10 +29,15 @@ pub(crate) struct WrittenNames {
     undo: Vec<(RelationName, Option<NameMeanings>)>,
     /// Those that it has only read, and that have gone. Without its schema, such a name may now lead further along the path.
     vacated: Vec<RelationName>,
+    /// Whether the transaction can commit only if there has been no DDL at all. No name can then change its meaning.
+    pub are_fixed: bool,
 }
 
 impl WrittenNames {
     pub fn note(&mut self, table: &Arc<Table>, usage: NameUse) {
+        if self.are_fixed {
+            return;
+        }
         let is_shared = !Ddl::is_alias(table.id) && !table.name.is_temporary();
         let then = self.tables.get(&table.name);
         // Once the name has come to mean something else, its first meaning stays, so that a later write still fails.
@@ -41,9 +46,8 @@ impl WrittenNames {
         };
         if is_shared && then.is_none_or(is_news) {
             let usage = then.map_or(usage, |then| then.usage.max(usage));
-            let mut columns = then.map(|then| then.columns.clone()).unwrap_or_default();
-            columns.extend(table.schema.columns.iter().map(|column| (column.name.clone(), column.id)));
-            let meanings = NameMeanings { table: table.clone(), columns, usage };
+            let earlier_columns = then.map(NameMeanings::columns).unwrap_or_default();
+            let meanings = NameMeanings { table: table.clone(), earlier_columns, usage };
             self.undo.push((table.name.clone(), self.tables.insert(table.name.clone(), meanings)));
         }
     }
@@ -115,7 +119,8 @@ impl WrittenNames {
 struct NameMeanings {
     /// As it was at the last use.
     table: Arc<Table>,
-    columns: BTreeMap<String, ColumnId>,
+    /// Those of the uses before that. Most tables have only one.
+    earlier_columns: BTreeMap<String, ColumnId>,
     usage: NameUse,
 }
 
@@ -127,9 +132,16 @@ impl NameMeanings {
         ))
     }
 
+    fn columns(&self) -> BTreeMap<String, ColumnId> {
+        let mut columns = self.earlier_columns.clone();
+        columns.extend(self.table.schema.columns.iter().map(|column| (column.name.clone(), column.id)));
+        columns
+    }
+
     fn hold_in(&self, now: &Table) -> bool {
-        let has_traded = |column: &Column| self.columns.get(&*column.name).is_some_and(|&then| then != column.id);
-        self.table.id == now.id
-            && (self.table.schema.version == now.schema.version || !now.schema.columns.iter().any(has_traded))
+        let has_traded = |then: BTreeMap<String, ColumnId>| {
+            now.schema.columns.iter().any(|column| then.get(&column.name).is_some_and(|&then| then != column.id))
+        };
+        self.table.id == now.id && (self.table.schema.version == now.schema.version || !has_traded(self.columns()))
     }
 }

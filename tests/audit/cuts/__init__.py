@@ -3,4 +3,4 @@
 import sys
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "bugs"))
+sys.path.extend(map(str, Path(__file__).resolve().parents[2].glob("bugs/*/")))

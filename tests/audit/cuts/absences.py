@@ -1,6 +1,7 @@
 """Faults that keep a zone away until the other log nodes have pledged, and then aim at the pledges."""
 
 import contextlib
+import os
 import re
 import shutil
 import signal
@@ -23,6 +24,22 @@ class ZoneNemesis(Nemesis):
     def zone_of(self, log):
         """Half of the time only the log node goes, so that clients stay on every side."""
         return self.rng.choice([[log], [node for node in self.cluster.nodes if node.zone == log.zone]])
+
+    def old_cache(self):
+        """A query node restarts on the copy of its disk from the first time that it had this fault."""
+        node = self.victim(("query",))
+
+        def put_back(node):
+            node.wipe()
+            return shutil.copytree(self.copies[node], node.dir / "data")
+
+        if node not in self.copies and node not in self.busy:
+            self.copy_disk(node)
+        yield from self.restart([node], lambda node: os.path.exists(self.copies[node]) and put_back(node))
+
+    def lose_query_nodes(self):
+        """Both holders of some blocks go at once."""
+        yield from self.restart(self.rng.sample(self.cluster.of("query"), 2), lambda node: self.rng.random() < 0.5 and not node.wipe())
 
     def take_away(self, log, hows=("killed", "paused", "cut off", "mute", "deaf")):
         """Returns what brings it back."""

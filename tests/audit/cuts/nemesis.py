@@ -376,7 +376,7 @@ class Nemesis(StorageFaults):
 
     def upgrade(self):
         """Every node is killed, with no `CHECKPOINT`, and is started with the build that `SILT` names."""
-        for node in self.cluster.nodes:
+        for node in self.cluster.nodes + self.leaving:
             node.kill()
         network.SILT = SILT
         for node in self.cluster.nodes:

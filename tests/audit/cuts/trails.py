@@ -6,7 +6,8 @@ import os
 import subprocess
 
 import history
-from harness import SILT, Cluster
+import network
+from harness import Cluster
 
 from .hasty import send_whole
 
@@ -42,7 +43,7 @@ def command(cluster, *line, patience=90):
     keys = {"AWS_ACCESS_KEY_ID": "silt", "AWS_SECRET_ACCESS_KEY": "silt", "AWS_REGION": "us-east-1"}
     environment = os.environ | keys | {"AWS_ENDPOINT_URL": f"http://{cluster.store.ip}:9000"}
     try:
-        done = subprocess.run([SILT, *map(str, line)], env=environment, capture_output=True, text=True, timeout=patience, check=False)
+        done = subprocess.run([network.SILT, *map(str, line)], env=environment, capture_output=True, text=True, timeout=patience, check=False)
     except subprocess.TimeoutExpired:
         return "killed"
     return done.returncode and (done.stdout + done.stderr)[-400:]
@@ -52,7 +53,7 @@ def back_up(client):
     """Some are killed half-way. After each, the place must be sound, and a copy of it is kept to restore."""
     cluster, ops = client.workload.cluster, client.workload.ops
     place, url = cluster.dir / "disks/backup", f"postgresql://silt@{client.session.ip}:5432"
-    with client.operation("backup", part=None, damage=None, copy=None) as op:
+    with client.operation("backup", part=None, damage=None, copy=None, build=network.SILT) as op:
         patience = client.rng.choice([40, 40, client.rng.uniform(0.2, 4)])
         op.failure = command(cluster, "backup", "--url", url, "--to", place, "--keep", client.rng.randint(1, 2), patience=patience)
         if good := [it for it in ops if it.kind == "backup" and not it.failure]:
@@ -69,7 +70,7 @@ def restore(op):
 
 def check(ops, last_read, rng):
     yield from (("P110", f"a backup is damaged: {op}") for op in ops["backup"] if op.damage)
-    copies = history.group((op for op in ops["backup"] if op.copy), lambda op: bool(op.failure))
+    copies = history.group((op for op in ops["backup"] if op.copy), lambda op: (bool(op.failure), op.build))
     reads = [(op, vars(op).pop("items")) for op in [*history.ok(ops["trail read"]), last_read]]
     reads += [restore(rng.choice(some)) for some in copies.values()]
     writes = [(op, op.id, [op.size] * 3) for op in ops["trail"]]

@@ -378,7 +378,7 @@ def a_query_is_right_or_out_of_memory(cluster):
         expect(got, errors if got.startswith("!") else f"[({rows},)]")
     assert any(got.startswith("!53200") for got, _ in outcomes), "no query was greedy enough"
     # The error says what its own query holds and what all queries do. It is alone now, so any difference has leaked.
-    got, _ = ask((greedy[0], "never", patient_ms))
+    got, _ = ask((greedy[2], "never", patient_ms))
     own_mib, all_mib = map(int, re.search(r"the query holds (\d+) .* all queries (\d+)", got).groups())
     assert all_mib - own_mib < 5, got
     # A query that needs a fair amount of memory must work again, both on one node and on all of them.

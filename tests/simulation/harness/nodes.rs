@@ -24,6 +24,7 @@ pub type Tap = Arc<dyn Fn(Lsn, &Feed) + Send + Sync>;
 pub struct ClusterSettings {
     pub log: silt_log::LogSettings,
     pub delta: silt_delta::DeltaSettings,
+    pub delta_client: silt_delta::DeltaClientSettings,
     pub fold: silt_fold::FoldSettings,
     /// `history.retention`, which is nothing unless a test asks for some.
     pub retention: std::time::Duration,
@@ -45,9 +46,9 @@ pub struct Equipment {
 
 impl Equipment {
     pub fn node(&self, role: Role) -> Node {
-        let ClusterSettings { log, delta, fold, retention, has_no_scheduler, .. } = self.settings.clone();
+        let ClusterSettings { log, delta, delta_client, fold, retention, has_no_scheduler, .. } = self.settings.clone();
         let history = silt_fold::HistorySettings { retention };
-        let settings = Settings { log, delta, fold, history, ..Settings::default() };
+        let settings = Settings { log, delta, delta_client, fold, history, ..Settings::default() };
         let mut node = Node::new(self.host.clone(), member(&self.name, role), join(), settings, self.store.clone());
         if has_no_scheduler {
             node.store = self.store.clone();

@@ -39,8 +39,12 @@ pub struct Workload {
     pub has_sql: bool,
     /// Whether there are also clients of [rollups](super::rollups).
     pub has_rollups: bool,
+    /// Whether the SQL clients that read ask for [summaries](super::summaries).
+    pub has_summaries: bool,
     /// Whether each query node also runs bulk loads.
     pub has_loads: bool,
+    /// Whether those also append to tables that have rows.
+    pub has_appends: bool,
     /// Whether each query node also uses the [`history`](super::history).
     pub has_history: bool,
     /// Whether each node's first writer locks whole tables. The other always locks keys.
@@ -54,7 +58,9 @@ impl Workload {
 
     /// Which of the [`TABLES`] the writers are leaving to the loads for now.
     pub fn quiet_table(&self) -> usize {
-        self.oracle.lock().next_number() / 40 % TABLES.len()
+        // An append needs a fold and a checkpoint, with no write between.
+        let period = if self.has_appends { 400 } else { 40 };
+        self.oracle.lock().next_number() / period % TABLES.len()
     }
 }
 
@@ -169,7 +175,7 @@ impl Client {
 
     /// A load commits only if nobody writes its table meanwhile. So with loads, writers mostly keep to one table at a time.
     fn table_name(&mut self) -> &'static str {
-        if self.workload.has_loads && self.random.random_bool(0.9) {
+        if self.workload.has_loads && self.random.random_bool(if self.workload.has_appends { 0.995 } else { 0.9 }) {
             return TABLES[1 - self.workload.quiet_table()].0;
         }
         TABLES.choose(&mut self.random).unwrap().0

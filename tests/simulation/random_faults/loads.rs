@@ -7,7 +7,8 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use silt_core::catalog::Table;
-use silt_core::{Column, ColumnId, ColumnType, Error, Result, Value};
+use silt_core::error::SqlState;
+use silt_core::{Column, ColumnId, ColumnType, Error, ErrorKind, Result, Value};
 use silt_fold::load::{ShuffleWriter, TableLoader};
 use silt_host::rpc::Routes;
 use silt_log::{Alteration, Ddl, Maintenance, Op, Outcome, Snapshot};
@@ -32,7 +33,13 @@ pub fn keep_loading(mut node: Node, mut client: Client, routes: &mut Routes) -> 
 }
 
 fn note_refusal(client: &Client, error: &Error) {
-    assert_passing(error);
+    if client.workload.has_appends && error.kind == ErrorKind::Invalid(SqlState::UNIQUE_VIOLATION) {
+        return client.workload.oracle.lock().note("appends of old keys", ());
+    }
+    // Duplicates are settled through a spill file, and a node whose disk is being made to fail must refuse that.
+    if !error.message.ends_with("cannot use a spill file: the simulated disk failed") {
+        assert_passing(error);
+    }
     let causes = [
         ("was written during", "loads overtaken by a write"),
         ("was altered during", "loads overtaken by DDL"),
@@ -47,18 +54,32 @@ async fn load_once(client: &mut Client, loader: &TableLoader) -> Result<()> {
     let snapshot = client.snapshot().await?;
     let name = TABLES[client.workload.quiet_table()].0;
     let table = snapshot.catalog.table_named(name).unwrap();
-    if !loader.is_empty(&snapshot, table).await? {
+    let is_append = !loader.is_empty(&snapshot, table).await?;
+    let open = if !is_append {
+        let terms = loader.bulk_terms(&snapshot, table, client.random.random_range(0..20));
+        client.node.log.begin_load(client.node.name.clone(), table.id, Some(terms)).await?
+    } else if client.workload.has_appends && client.random.random_bool(0.8) {
+        loader.begin_append(table).await?
+    } else {
         return empty(client, &snapshot, table).await;
-    }
-    let terms = loader.bulk_terms(&snapshot, table, client.random.random_range(0..20));
-    let open = client.node.log.begin_load(client.node.name.clone(), table.id, Some(terms)).await?;
+    };
+    // Most keys of an append are beyond those that other clients write.
+    let first_key = if is_append { client.workload.keys * client.random.random_range(1..20) } else { 0 };
 
     let (mut rows, mut shuffled) = (Vec::new(), Vec::new());
     for _task in 0..client.random.random_range(0..4) {
         let mut shuffle = ShuffleWriter::new(loader, loader.shuffle_target(&open), &table.schema);
         for _ in 0..client.random.random_range(1..3) {
             let writes = client.whole_writes(&table.schema, 1..15);
-            let upserts = Vec::from_iter(writes.iter().map(|write| Write::Upsert(write.values().clone())));
+            let upserts = Vec::from_iter(writes.iter().map(|write| {
+                let mut values = write.values().clone();
+                if let Some(Value::Int(key)) = values.get_mut(&ColumnId(1))
+                    && (!is_append || client.random.random_bool(0.99))
+                {
+                    *key += first_key;
+                }
+                Write::Upsert(values)
+            }));
             shuffle.write(batch(table.id, &table.schema, &upserts, None)).await?;
             rows.extend(upserts);
         }
@@ -83,8 +104,12 @@ async fn load_once(client: &mut Client, loader: &TableLoader) -> Result<()> {
         // These must find the loaded rows at the very LSN at which those appear.
         draft.write(table, client.whole_writes(&table.schema, 1..10), None);
     }
-    if matches!(client.commit(WRITERS, draft).await?, Outcome::Committed(_)) && had_duplicates {
+    let is_committed = matches!(client.commit(WRITERS, draft).await?, Outcome::Committed(_));
+    if is_committed && had_duplicates {
         client.workload.oracle.lock().note("loads with duplicates", ());
+    }
+    if is_committed && is_append {
+        client.workload.oracle.lock().note("appends", open.load.id);
     }
     Ok(())
 }

@@ -9,8 +9,9 @@
 //!    for the [`durable_pins`] snapshots too.
 //!
 //! With `SILT_SQL=1`, each query node also has a real reader, engine and transaction manager, and [`sql`] clients for
-//! them. With `SILT_LOADS=1`, each also runs [bulk loads](loads). `SILT_ROLLUPS=1` adds readers of [`rollups`] to the SQL clients.
-//! With `SILT_HISTORY=1`, each query node uses the [`history`].
+//! them. With `SILT_LOADS=1`, each also runs [bulk loads](loads), which also append with `SILT_APPENDS=1`.
+//! `SILT_ROLLUPS=1` adds readers of [`rollups`] to the SQL clients.
+//! With `SILT_HISTORY=1`, each query node uses the [`history`]. With `SILT_SUMMARIES=1`, the SQL clients read [`summaries`].
 //!
 //! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
 //!
@@ -28,6 +29,7 @@ mod query_node;
 mod rollups;
 mod seeds;
 mod sql;
+mod summaries;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -64,8 +66,15 @@ const FIRST_SEED_OF_TABLE_LOCKS: u64 = 200;
 /// These keep history for a day, as a cluster does by default.
 const SEEDS_OF_DEFAULT_HISTORY: Range<u64> = 500_000..FIRST_SEED_OF_FILTERED_FEEDS;
 
-const EVERY_MIX: [ClientMix; 5] =
-    [ClientMix::Plain, ClientMix::WithSql, ClientMix::WithLoads, ClientMix::WithRollups, ClientMix::WithHistory];
+const EVERY_MIX: [ClientMix; 7] = [
+    ClientMix::Plain,
+    ClientMix::WithSql,
+    ClientMix::WithLoads,
+    ClientMix::WithRollups,
+    ClientMix::WithHistory,
+    ClientMix::WithAppends,
+    ClientMix::WithSummaries,
+];
 
 /// How often each thing happened.
 type Counts = BTreeMap<&'static str, u64>;
@@ -128,10 +137,26 @@ fn bulk_loads_appear_whole_or_not_at_all() {
 }
 
 #[test]
+fn appends_keep_every_row_and_repeat_no_key() {
+    let total = total_of(seeds("0..40"), ClientMix::WithAppends);
+    if total["seeds"] >= 40 {
+        assert!(["appends", "appends of old keys"].into_iter().all(|what| total.contains_key(what)));
+    }
+}
+
+#[test]
 fn rollups_equal_their_tables_at_every_snapshot() {
     let total = total_of(seeds("0..80"), ClientMix::WithRollups);
     if total["seeds"] >= 40 {
         assert!(total["views read from rollups"] > total["views scanned"].max(100 * total["seeds"]));
+    }
+}
+
+#[test]
+fn summaries_equal_their_tables_at_every_snapshot() {
+    let total = total_of(seeds("0..30"), ClientMix::WithSummaries);
+    if total["seeds"] >= 30 {
+        assert!(["summaries read", "summaries corrected"].into_iter().all(|what| total[what] > total["seeds"]));
     }
 }
 
@@ -185,8 +210,10 @@ fn tally_in(output: &str) -> impl Iterator<Item = (&str, u64)> {
 
 async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep) -> Counts {
     let has_rollups = mix == ClientMix::WithRollups;
-    let has_sql = has_rollups || mix == ClientMix::WithSql;
-    let has_loads = mix == ClientMix::WithLoads;
+    let has_summaries = mix == ClientMix::WithSummaries;
+    let has_sql = has_rollups || has_summaries || mix == ClientMix::WithSql;
+    let has_appends = mix == ClientMix::WithAppends;
+    let has_loads = has_appends || mix == ClientMix::WithLoads;
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
@@ -219,8 +246,18 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     let keys = *[6, 30, 80].choose(&mut random).unwrap();
     let rest = ms(&mut random, &[150, 400, 800]);
     let locks_tables = seed >= FIRST_SEED_OF_TABLE_LOCKS;
-    let workload =
-        Workload { oracle: oracle.clone(), keys, rest, has_sql, has_rollups, has_loads, has_history, locks_tables };
+    let workload = Workload {
+        oracle: oracle.clone(),
+        keys,
+        rest,
+        has_sql,
+        has_rollups,
+        has_summaries,
+        has_loads,
+        has_appends,
+        has_history,
+        locks_tables,
+    };
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
     let rests = random.random_bool(0.25) && is_history_brief;
@@ -344,12 +381,16 @@ fn settings(random: &mut StdRng) -> ClusterSettings {
     for shrink in [tiny_delta, tiny_files] {
         settings = if random.random() { shrink(settings) } else { settings };
     }
-    let ClusterSettings { log, delta, fold, .. } = &mut settings;
+    let ClusterSettings { log, delta, delta_client, fold, .. } = &mut settings;
     (fold.scheduler_interval, fold.fold_interval) = (ms(random, &[200, 500]), ms(random, &[0, 1500, 5000]));
     (fold.checkpoint_interval, fold.horizon_lag) = (ms(random, &[700, 2000, 5000]), ms(random, &[100, 1000, 3000]));
     (fold.lost_after, fold.job_timeout) = (ms(random, &[1000, 4000]), ms(random, &[3000, 30_000]));
     (fold.gc_interval, fold.sweep_interval) = (ms(random, &[300, 1000]), ms(random, &[1000, 4000]));
     (fold.max_tablets, log.proposal_bytes) = (4, 1500);
+    // In half of the seeds every look-up peeks at once, and is then mostly answered so.
+    if fold.gc_interval < Duration::from_secs(1) {
+        delta_client.peek_after = Duration::ZERO;
+    }
 
     let mut sometimes = |tiny: u64, usual: u64| if random.random_bool(0.25) { tiny } else { usual };
     fold.small_tablet_bytes = sometimes(1 << 20, fold.small_tablet_bytes);
@@ -361,6 +402,7 @@ fn settings(random: &mut StdRng) -> ClusterSettings {
     delta.budget_bytes = sometimes(40_000, delta.budget_bytes);
     delta.queue_bytes = sometimes(4000, delta.queue_bytes);
     delta.staged_memory_bytes = sometimes(0, delta.staged_memory_bytes);
+    delta_client.max_tail_calls_per_second = sometimes(2, delta_client.max_tail_calls_per_second.into()) as u32;
     settings
 }
 

@@ -107,6 +107,13 @@ impl Oracle {
     pub fn overhear(&mut self, after: Lsn, feed: &Feed) {
         let Feed::Records { records, through, .. } = feed else { return };
         (after, through).hash(&mut self.digest);
+        // One reader may get by column what another gets as rows.
+        let mut records = records.clone();
+        for step in records.iter_mut().flat_map(|record| &mut record.steps) {
+            if let Step::WriteColumns(batch) = step {
+                *step = Step::Write(batch.clone().into());
+            }
+        }
         let (old, new) = records.split_at(records.partition_point(|record| record.lsn <= self.heard));
         if let Some((&begun, _)) = self.states.first_key_value() {
             assert!(after <= self.heard, "the log was truncated up to {after}, which no delta node had read");
@@ -273,7 +280,8 @@ impl Oracle {
                 let table = &catalog.tables[table];
                 (table.schema.clone(), Vec::from_iter(catalog.tablets_of(table).map(|it| (it.id, it.split.clone()))))
             };
-            assert!(then.tables[table].rows.is_empty(), "load {load} took a table with rows for empty");
+            let is_append = catalog.loads[load].appends_to.is_some();
+            assert!(is_append || then.tables[table].rows.is_empty(), "load {load} took a table with rows for empty");
             assert!(Arc::ptr_eq(&then.tables[table], &tables[table]), "load {load} committed after a write, at {lsn}");
             assert!(shape(&then.catalog) == shape(catalog), "load {load} committed after a split or DDL, at {lsn}");
         }

@@ -207,6 +207,18 @@ ROLLUP_BUGS = {
         "snapshot: then,",
         "snapshot: self.snapshot().await?.0,",
     ),
+    # A round of a build corrects nothing of what the earlier ones counted.
+    "round-is-not-corrected": (
+        "rollup/src/upkeep/building.rs",
+        "while correction.parts() > 0 {",
+        "while correction.parts() > 0 && !self.may_divide {",
+    ),
+    # A shard's rows depend on their place in the batch.
+    "shard-by-position": (
+        "rollup/src/shard.rs",
+        "let mut hashes = vec![0; rows];",
+        "let mut hashes = Vec::from_iter(0..rows as u64);",
+    ),
     # A rollup skips an update that leaves only some of its columns alone.
     "update-skipped": (
         "rollup/src/feed/pairing.rs",
@@ -236,14 +248,29 @@ HISTORY_BUGS = {
         "if false && !dead.is_empty() {",
     ),
 }
+SUMMARY_BUGS = {
+    # The first tombstone after a summary's is overlooked.
+    "summary-misses-a-death": (
+        "scan/src/reader/tombstones.rs",
+        "number >= earlier.count",
+        "number > earlier.count",
+    ),
+    # A query keeps the rows of a file that a compaction has retired.
+    "summary-keeps-retired-rows": (
+        "scan/src/fused/reuse/summary.rs",
+        "(!surplus.is_empty())",
+        "(false && !surplus.is_empty())",
+    ),
+}
 TESTS = {
     "every_promise_is_kept": BUGS,
     "sql_clients": SQL_BUGS,
     "bulk_loads": LOAD_BUGS,
     "rollups_equal": ROLLUP_BUGS,
     "snapshots_and_their": HISTORY_BUGS,
+    "summaries_equal": SUMMARY_BUGS,
 }
-ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS | ROLLUP_BUGS | HISTORY_BUGS
+ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS | ROLLUP_BUGS | HISTORY_BUGS | SUMMARY_BUGS
 
 
 def verdict(test):

@@ -19,7 +19,7 @@ use super::sql::{ACCOUNTS, Client};
 use crate::harness::Model;
 
 /// Each table, with a column of integers that is never null and never altered.
-const VIEWED: [(&str, &str, ColumnId); 3] =
+pub const VIEWED: [(&str, &str, ColumnId); 3] =
     [(ACCOUNTS, "a", ColumnId(2)), ("plain", "k", ColumnId(1)), ("versioned", "v", ColumnId(4))];
 /// So many that a group often loses its last row.
 const GROUPS: i64 = 13;

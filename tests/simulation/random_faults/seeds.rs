@@ -44,10 +44,15 @@ pub enum ClientMix {
     /// It has the SQL clients too.
     WithRollups,
     WithHistory,
+    /// Its bulk loads also append.
+    WithAppends,
+    /// It has the SQL clients too.
+    WithSummaries,
 }
 
 impl ClientMix {
-    const OPTIONAL: [Self; 4] = [Self::WithSql, Self::WithLoads, Self::WithRollups, Self::WithHistory];
+    const OPTIONAL: [Self; 6] =
+        [Self::WithSql, Self::WithLoads, Self::WithRollups, Self::WithHistory, Self::WithAppends, Self::WithSummaries];
 
     /// The environment variable that chooses it, when it is set to 1.
     pub fn variable(self) -> Option<&'static str> {
@@ -57,6 +62,8 @@ impl ClientMix {
             Self::WithLoads => Some("SILT_LOADS"),
             Self::WithRollups => Some("SILT_ROLLUPS"),
             Self::WithHistory => Some("SILT_HISTORY"),
+            Self::WithAppends => Some("SILT_APPENDS"),
+            Self::WithSummaries => Some("SILT_SUMMARIES"),
         }
     }
 

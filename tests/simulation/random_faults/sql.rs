@@ -30,7 +30,7 @@ use silt_log::{CommitDelay, LogClient, SourcePosition};
 use silt_node::settings::Settings;
 use silt_node::{Node, QueryResources, QueryRole};
 use silt_query::{Engine, Query, QueryScope, QuerySettings};
-use silt_scan::reader::{ReadSnapshot, TableReader};
+use silt_scan::reader::{OwnBlocks, Part, ReadSnapshot, TableReader};
 use silt_statements::SqlWriter;
 use silt_store::ExternalStores;
 use silt_txn::{Transaction, TransactionManager};
@@ -78,10 +78,22 @@ pub async fn start(
         engine.rollup_bytes =
             *[1, engine.rollup_bytes, engine.rollup_bytes, engine.rollup_bytes].choose(&mut random).unwrap();
         engine.max_rollup_lag = *[Duration::from_secs(2), engine.max_rollup_lag].choose(&mut random).unwrap();
+        // One node that divides a rollup makes all of them do so.
+        if random.random_bool(0.15) {
+            engine.max_rollup_shard_bytes = 1;
+        }
+        engine.max_rollup_round_time = *[Duration::ZERO, engine.max_rollup_round_time].choose(&mut random).unwrap();
     }
 
     let reader = node.open_reader(log.clone(), Path::new("")).await;
     reader.lend_to_peers(routes, u64::MAX, || 0.0);
+    // Its files have one block each, so the rosters are made up: each sweep drops the tombstones of some, read or not.
+    let draws = node.host.random.clone();
+    reader.keep_tombstones_of(move |_| {
+        let version = draws.next_u64();
+        let includes = Box::new(move |part: &Part, _| version >> (part.rows % 64) & 1 == 1);
+        OwnBlocks { version, includes, whole_tablets: <_>::default(), idle_sweeps: 0 }
+    });
     let external_stores = Arc::new(ExternalStores::new(Vec::new(), "", node.settings.store.clone()).unwrap());
     let resources =
         QueryResources { spill_folder: None, external_stores, load_cores: 1, source_keys: Default::default() };
@@ -137,6 +149,7 @@ impl Client {
             let since = self.oracle().known.lsn;
             let outcome = match self.random.random_range(0..10) {
                 _ if self.index >= CLIENTS.end => self.view().await,
+                _ if self.index >= WRITERS && self.workload.has_summaries => self.summarise().await,
                 _ if self.index >= WRITERS => self.read().await,
                 0..3 => self.count().await,
                 _ => self.transact().await,
@@ -366,11 +379,20 @@ impl Client {
     }
 
     pub async fn query(&self, snapshot: &ReadSnapshot, sql: &str) -> Result<Vec<Vec<Value>>> {
+        self.query_with(QuerySettings::default(), snapshot, sql).await
+    }
+
+    pub async fn query_with(
+        &self,
+        settings: QuerySettings,
+        snapshot: &ReadSnapshot,
+        sql: &str,
+    ) -> Result<Vec<Vec<Value>>> {
         let scope = Some(QueryScope::at(snapshot.clone()));
         let query = Query {
             sql: sql.into(),
             parameters: Vec::new(),
-            settings: Arc::new(QuerySettings { role: RoleId::ADMIN, ..QuerySettings::default() }),
+            settings: Arc::new(QuerySettings { role: RoleId::ADMIN, ..settings }),
             scope,
         };
         let batches: Vec<RecordBatch> = self.engine.run(query).await?.try_collect().await?;

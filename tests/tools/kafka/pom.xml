@@ -1,4 +1,4 @@
-<!-- Kafka, Kafka Connect and Debezium, for tests/bugs/kafka.py. .ci/install-tools copies their jars into .venv/tools/kafka. -->
+<!-- Kafka, Kafka Connect and Debezium, for tests/bugs/support/kafka.py. .ci/install-tools copies their jars into .venv/tools/kafka. -->
 <project>
   <modelVersion>4.0.0</modelVersion>
   <groupId>silt</groupId>

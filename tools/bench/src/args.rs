@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 
 use crate::cluster::ClusterArgs;
+use crate::drive::bulk;
 use crate::plan::{Driver, Phase, Plan, Side, Size};
 use crate::workload::{Micros, SECOND};
 
@@ -33,6 +34,9 @@ pub struct Args {
     /// Declare materialized views for the tiles; in the viewers run, only for theirs
     #[arg(long, conflicts_with_all = ["feed", "record", "load_only"])]
     pub views: bool,
+    /// In the viewers run, take each viewer's game from a row-level policy, and not from its queries
+    #[arg(long)]
+    pub policies: bool,
     /// Then repeat the run until the highest rate that passes is found
     #[arg(long, value_enum, conflicts_with_all = ["connect", "dir"])]
     pub search: Option<Rate>,
@@ -45,11 +49,16 @@ pub struct Args {
     /// Stop after the preload
     #[arg(long, conflicts_with_all = ["skip_load", "record", "search"])]
     pub load_only: bool,
-    /// How many COPYs the preload keeps going
+    // Off by default, because the headline's preload is defined to go through the log. Turn it on for billions of orders, which the
+    // log takes hours over: journal/measuring-ten-billion-rows.md.
+    /// Preload the orders by bulk loads from the emulator's bucket `lanternfall`
+    #[arg(long, conflicts_with_all = ["skip_load", "record", "feed"])]
+    pub bulk_load: bool,
+    /// How many COPYs or uploads the preload keeps going
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     pub load_connections: u16,
 
-    /// Preloaded orders. Business time changes pace so that they span as many days
+    /// Preloaded orders. Business time changes pace so that they span as many days; in model, all else shrinks with them instead
     #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u64).range(1000..))]
     pub orders: Option<u64>,
     /// Changes a second
@@ -179,12 +188,19 @@ impl Args {
         ensure!(self.dashboards.is_none_or(|rate| (0.0..1e5).contains(&rate)), "--dashboards must be a rate");
         let is_fresh_each_time = self.connect.is_empty() && self.cluster.dir.is_none();
         ensure!(self.reuse != Reuse::Both || is_fresh_each_time, "--reuse both needs two fresh clusters of its own");
-        let needs_own_cluster =
-            matches!(self.run, Some(Side::Cold | Side::Slope | Side::Failure | Side::Rescale | Side::SlowNode));
+        let needs_own_cluster = matches!(
+            self.run,
+            Some(
+                Side::Cold | Side::Headroom | Side::Slope | Side::Failure | Side::Peak | Side::Rescale | Side::SlowNode
+            )
+        );
         ensure!(!needs_own_cluster || self.connect.is_empty(), "this side run must start its own cluster");
         ensure!(self.run != Some(Side::Slope) || is_fresh_each_time, "slope needs two fresh clusters of its own");
+        let has_emulator = self.connect.is_empty() || self.emulator.is_some();
+        ensure!(!self.bulk_load || has_emulator, "--bulk-load needs --emulator, to upload the orders to");
         let has_viewers = self.run == Some(Side::Viewers);
         ensure!(has_viewers || self.viewers.is_none(), "--viewers needs --run viewers");
+        ensure!(has_viewers || !self.policies, "--policies needs --run viewers");
         match self.search {
             Some(Rate::Viewers) => ensure!(has_viewers, "--search viewers needs --run viewers"),
             Some(_) => ensure!(self.run.is_none(), "this search cannot be part of a side run"),
@@ -193,8 +209,9 @@ impl Args {
 
         // A seed of 32 bits is easy to copy, and survives any reader of JSON.
         let mut plan = Plan::new(self.size, self.seed.unwrap_or_else(|| rand::random::<u32>().into()));
-        plan.scale_for(self.run);
+        plan.scale_for(self.run, self.orders);
         plan.views = self.views;
+        plan.policies = self.policies;
         plan.reuse_aggregates = self.reuse != Reuse::Off;
         plan.check_one_in = self.check_one_in.unwrap_or(plan.check_one_in);
         plan.compare_one_in = self.compare_one_in.unwrap_or(plan.compare_one_in);
@@ -229,7 +246,14 @@ impl Args {
         plan.session_settings = self.session_setting.clone();
         plan.warm_up = self.warm_up.map_or(plan.warm_up, |seconds| u64::from(seconds) * SECOND);
         plan.measured = self.measure.map_or(plan.measured, |seconds| u64::from(seconds) * SECOND);
-        plan.altered = plan != defined || self.cluster.query_nodes.is_some() || !self.cluster.up.is_empty();
+        let is_bulk_defined = matches!(self.run, Some(Side::Model | Side::Slope));
+        plan.altered = plan != defined
+            || self.bulk_load && !is_bulk_defined
+            || self.cluster.query_nodes.is_some()
+            || !self.cluster.up.is_empty();
+        if self.bulk_load && self.tablets.is_none() {
+            plan.shape.tablets = bulk::tablets_for(plan.shape.orders);
+        }
         Ok(plan)
     }
 }

@@ -113,16 +113,22 @@ pub struct Connection {
     prepared: HashMap<String, String>,
     /// Whether the session is outside any transaction, with nothing in flight.
     idle: bool,
+    /// The role that it logged in as, unless that is `PGUSER`.
+    pub role: Option<&'static str>,
 }
 
 impl Connection {
     /// Connects as `PGUSER` to `PGDATABASE`, both `silt` by default, with `PGPASSWORD` if one is asked for.
     pub async fn open(address: &str) -> Result<Connection, Failure> {
+        Self::open_as(address, None).await
+    }
+
+    pub async fn open_as(address: &str, role: Option<&'static str>) -> Result<Connection, Failure> {
         let open = async {
             let socket = connect(address).await?;
             let (input, output) = (BytesMut::new(), BytesMut::new());
             let mut connection =
-                Connection { socket, input, output, unanswered: 1, prepared: HashMap::new(), idle: false };
+                Connection { socket, input, output, unanswered: 1, prepared: HashMap::new(), idle: false, role };
             connection.log_in().await?;
             connection.replies(|_, _| {}).await?;
             Ok(connection)
@@ -132,7 +138,7 @@ impl Connection {
 
     async fn log_in(&mut self) -> Result<(), Failure> {
         let setting = |name| std::env::var(name).unwrap_or_else(|_| "silt".to_owned());
-        let (user, database) = (setting("PGUSER"), setting("PGDATABASE"));
+        let (user, database) = (self.role.map_or_else(|| setting("PGUSER"), str::to_owned), setting("PGDATABASE"));
         frontend::startup_message([("user", &*user), ("database", &*database)], &mut self.output)?;
         let password = std::env::var("PGPASSWORD").unwrap_or_default();
         let mut scram = None;

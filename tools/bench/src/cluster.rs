@@ -120,8 +120,14 @@ impl Cluster {
 
     /// Starts a node on the `turn`th of the cluster's cores alone, if it has cores of its own.
     pub async fn start_on_one_core(&self, name: &str, turn: usize) -> anyhow::Result<()> {
-        let core = self.cores.cluster.iter().copied().cycle().nth(turn);
-        self.run_on(core.as_slice(), "start", vec![name.to_owned()]).await.map(drop)
+        self.start_as(name, Some(turn), None).await
+    }
+
+    /// The same if there is a `turn`, and perhaps in a Unix group other than ours.
+    pub async fn start_as(&self, name: &str, turn: Option<usize>, group: Option<u32>) -> anyhow::Result<()> {
+        let core = turn.and_then(|turn| self.cores.cluster.iter().copied().cycle().nth(turn));
+        let cores = if turn.is_some() { core.as_slice() } else { &self.cores.cluster };
+        self.run_on(cores, group, "start", vec![name.to_owned()]).await.map(drop)
     }
 
     pub async fn status(&self) -> anyhow::Result<Status> {
@@ -165,13 +171,22 @@ impl Cluster {
     }
 
     async fn run(&self, verb: &str, options: Vec<String>) -> anyhow::Result<Vec<u8>> {
-        self.run_on(&self.cores.cluster, verb, options).await
+        self.run_on(&self.cores.cluster, None, verb, options).await
     }
 
     /// Runs a command on some cores, which the nodes that it starts inherit.
-    async fn run_on(&self, cores: &[usize], verb: &str, options: Vec<String>) -> anyhow::Result<Vec<u8>> {
+    async fn run_on(
+        &self,
+        cores: &[usize],
+        group: Option<u32>,
+        verb: &str,
+        options: Vec<String>,
+    ) -> anyhow::Result<Vec<u8>> {
         let mut command = tokio::process::Command::from(self.command(verb));
         command.args(options).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+        if let Some(group) = group {
+            command.gid(group);
+        }
         let child = cores::while_pinned(cores, || command.spawn());
         let output = child.with_context(|| format!("cannot run {}", self.silt.display()))?.wait_with_output().await?;
         ensure!(output.status.success(), "`silt {verb}` failed: {}", String::from_utf8_lossy(&output.stderr).trim());

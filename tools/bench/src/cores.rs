@@ -22,6 +22,17 @@ impl Cores {
         let driver = cluster.split_off(CLUSTER_CORES.min(cluster.len() * 3 / 4));
         Cores { cluster, driver }
     }
+
+    /// Leaves a third of the cluster's cores idle, which makes 16 of 24.
+    pub fn with_less_headroom(mut self) -> anyhow::Result<Cores> {
+        anyhow::ensure!(
+            !self.cluster.is_empty(),
+            "headroom needs Linux and {FEWEST_TO_DIVIDE} cores, to pin the cluster"
+        );
+        self.cluster.truncate(self.cluster.len() * 2 / 3);
+        eprintln!("The cluster has {} cores", self.cluster.len());
+        Ok(self)
+    }
 }
 
 pub fn pin_this_thread(cores: &[usize]) {

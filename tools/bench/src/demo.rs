@@ -60,7 +60,7 @@ async fn show(args: DemoArgs) -> anyhow::Result<()> {
     println!("Loading {} orders and a million players", plan.shape.orders);
     let workload = Arc::new(Workload::new(plan.shape.clone()));
     let fleet = Arc::new(Fleet::new(cluster.last_status().sql_addresses(), Duration::from_secs(3)));
-    preload::load(&workload, &fleet, Driver::ONLY, 2).await?;
+    preload::load(&workload, &fleet, Driver::ONLY, 2, None).await?;
     println!("{advice}");
     if !args.no_browser && std::io::stdout().is_terminal() {
         open_browser(&console_url);

@@ -3,6 +3,7 @@
 //! A paused node takes requests and says nothing. Timing requests out would also abandon those that are merely
 //! slow, so instead each node is probed, and one that fails its probe loses its requests to the others.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,19 +20,20 @@ const PERSISTENCE: Duration = Duration::from_secs(300);
 pub struct Fleet {
     nodes: RwLock<Vec<Arc<Node>>>,
     /// How long a node may take over a probe.
-    patience: Duration,
+    patience: Arc<Mutex<Duration>>,
 }
 
 pub struct Node {
     pub address: String,
     answers: watch::Sender<bool>,
-    spare: Mutex<Vec<Connection>>,
+    /// By [role](Connection::role).
+    spare: Mutex<HashMap<Option<&'static str>, Vec<Connection>>>,
 }
 
 impl Fleet {
     pub fn new(addresses: Vec<String>, patience: Duration) -> Fleet {
         assert!(!addresses.is_empty(), "a cluster has a query node");
-        let fleet = Fleet { nodes: RwLock::default(), patience };
+        let fleet = Fleet { nodes: RwLock::default(), patience: Arc::new(Mutex::new(patience)) };
         fleet.set(addresses);
         fleet
     }
@@ -46,9 +48,14 @@ impl Fleet {
             if nodes.iter().all(|node| node.address != address) {
                 let node = Arc::new(Node { address, answers: watch::Sender::new(true), spare: Mutex::default() });
                 nodes.push(node.clone());
-                tokio::spawn(node.probe(self.patience));
+                tokio::spawn(node.probe(self.patience.clone()));
             }
         }
+    }
+
+    /// Returns the patience that it replaces.
+    pub fn set_patience(&self, patience: Duration) -> Duration {
+        std::mem::replace(&mut self.patience.lock(), patience)
     }
 
     /// The node for a client's `turn`. Turns are spread evenly over the nodes that answer.
@@ -56,6 +63,10 @@ impl Fleet {
         let nodes = self.nodes.read();
         let answering: Vec<_> = nodes.iter().filter(|node| *node.answers.borrow()).collect();
         answering.get(turn % answering.len().max(1)).copied().unwrap_or(&nodes[turn % nodes.len()]).clone()
+    }
+
+    pub fn close_spare_connections(&self) {
+        self.nodes.read().iter().for_each(|node| node.spare.lock().clear());
     }
 
     /// How many nodes answered their last probe.
@@ -100,23 +111,23 @@ impl Node {
         }
     }
 
-    pub async fn borrow_connection(&self) -> Result<Connection, Failure> {
-        let spare = self.spare.lock().pop();
+    pub async fn borrow_connection(&self, role: Option<&'static str>) -> Result<Connection, Failure> {
+        let spare = self.spare.lock().get_mut(&role).and_then(Vec::pop);
         match spare {
             Some(connection) => Ok(connection),
-            None => Connection::open(&self.address).await,
+            None => Connection::open_as(&self.address, role).await,
         }
     }
 
     pub fn give_back(&self, connection: Connection) {
         if connection.is_idle() {
-            self.spare.lock().push(connection);
+            self.spare.lock().entry(connection.role).or_default().push(connection);
         }
     }
 
     /// Goes on for as long as the fleet or any client has the node. One that has left the fleet may still have requests,
     /// which would otherwise wait for it without end.
-    async fn probe(self: Arc<Node>, patience: Duration) {
+    async fn probe(self: Arc<Node>, patience: Arc<Mutex<Duration>>) {
         let mut kept = None;
         while Arc::strong_count(&self) > 1 {
             let ask = async {
@@ -126,6 +137,7 @@ impl Node {
                 };
                 connection.query(";").await.map(|_| connection)
             };
+            let patience = *patience.lock();
             kept = timeout(patience, ask).await.ok().and_then(Result::ok);
             self.answers.send_if_modified(|answers| std::mem::replace(answers, kept.is_some()) != kept.is_some());
             if kept.is_none() {

@@ -19,6 +19,7 @@ mod cluster;
 mod cores;
 mod demo;
 mod demo_console;
+mod device;
 mod drive;
 mod feed;
 mod fleet;
@@ -54,6 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return feed::serve(plan, folder);
     }
     let cores = if args.connect.is_empty() { Cores::divide() } else { Cores::default() };
+    let cores = if plan.side == Some(Side::Headroom) { cores.with_less_headroom()? } else { cores };
     // The checker's threads start here, so that they do not inherit the driver's few cores.
     rayon::ThreadPoolBuilder::new().build_global()?;
     let Some(outcome) = until_interrupted(&cores, carry_out(&args, plan, &cores))? else { bail!("interrupted") };

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::workload::small::MOST_PLAYERS;
 use crate::workload::{Micros, SECOND, Shape};
 
+const REAL_ORDERS: f64 = 100e9;
+const REAL_QUERY_CORES: f64 = 512.0;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Size {
@@ -39,9 +42,11 @@ pub enum Side {
     BigDelta,
     /// Counts the objects that 2,000 busy tables make
     ManyTables,
+    /// The cluster has two thirds of its cores, as on a slow host
+    Headroom,
     /// What a dashboard's CPU gains for each row stored, from the size's orders to four times as many
     Slope,
-    /// The real system at a fiftieth, on eight query nodes of one core, which are killed and replaced
+    /// The real system in proportion to --orders, aged, on query nodes of one core, which are killed and replaced
     Model,
     /// Ten thousand viewers watch their own game's dashboard, beside the analysts
     Viewers,
@@ -49,6 +54,8 @@ pub enum Side {
     Purge,
     /// Nodes are killed and paused, and the store goes away
     Failure,
+    /// At 60% of saturation, each role and a zone are killed, paused and cut off
+    Peak,
     /// One tile at a time, without the stream and then with it
     Alone,
 }
@@ -64,6 +71,9 @@ pub struct Plan {
     pub resumed_at: Micros,
     pub warm_up: Micros,
     pub measured: Micros,
+    /// How long the stream then goes on without the analysts, to show its own cost.
+    #[serde(default)]
+    pub stream_alone: Micros,
     pub dashboards_per_second: f64,
     /// If not 0, this many dashboards are kept going instead, each following the last.
     pub dashboards_at_once: u32,
@@ -81,6 +91,8 @@ pub struct Plan {
     pub viewers_claim_one_in: u32,
     /// Whether materialized views are declared for the tiles.
     pub views: bool,
+    /// Whether a viewer's game comes from a row-level policy.
+    pub policies: bool,
     /// For `slope`: how long dashboards are asked before they are measured.
     pub learning: Micros,
     pub bursts: bool,
@@ -135,6 +147,8 @@ impl Plan {
             resumed_at: 0,
             warm_up: warm_up * SECOND,
             measured: measured * SECOND,
+            // Six sevenths of it are measured, which is one checkpoint and two rounds of folds.
+            stream_alone: if size == Size::Smoke { 2 * SECOND } else { 35 * SECOND },
             dashboards_per_second: if size == Size::Smoke { 2.0 } else { 5.0 },
             dashboards_at_once: 0,
             fleets: Vec::new(),
@@ -144,6 +158,7 @@ impl Plan {
             viewers: 0,
             viewers_claim_one_in: if size == Size::Smoke { 10 } else { 200 },
             views: false,
+            policies: false,
             learning: warm_up * SECOND,
             session_settings: Vec::new(),
             compare_one_in: if size == Size::Large { 100 } else { 1 },
@@ -162,27 +177,40 @@ impl Plan {
         (shape.orders, shape.changes_per_second) = (orders, changes_per_second);
     }
 
-    /// Gives `slope` and `model` the real system's ratio of change to size, and of rows to groups.
-    pub fn scale_for(&mut self, side: Option<Side>) {
-        let (orders, changes_per_second, shrinking, check_one_in) = match side {
-            Some(Side::Slope) => (100_000_000, 1600.0, 250, 10),
-            Some(Side::Model) => (2_000_000_000, 8000.0, 50, 100),
+    /// Gives `slope` and `model` the real system's ratio of change to size, and of rows to groups. The size of `model` is
+    /// its `orders`, if it is given any.
+    pub fn scale_for(&mut self, side: Option<Side>, orders: Option<u64>) {
+        let is_smoke = self.size == Size::Smoke;
+        // `slope` has the proportions of the larger of its two sizes.
+        let (orders, in_proportion_to, check_one_in) = match (side, orders.filter(|_| !is_smoke)) {
+            (Some(Side::Slope), _) => (100_000_000, 400_000_000, 10),
+            (Some(Side::Model), Some(orders)) => (orders, orders, 100),
+            (Some(Side::Model), None) => (2_000_000_000, 2_000_000_000, 100),
             _ => return,
         };
-        self.shape.items /= shrinking;
-        self.shape.players /= shrinking;
+        let shrunk = |real: f64| (real * in_proportion_to as f64 / REAL_ORDERS).round().clamp(10.0, real);
+        self.shape.items = shrunk(self.shape.items.into()) as u32;
+        self.shape.players = shrunk(self.shape.players.into()) as u32;
         self.shape.narrow = true;
-        if self.size != Size::Smoke {
-            self.resize(orders, changes_per_second);
+        if !is_smoke {
+            self.resize(orders, shrunk(self.shape.changes_per_second));
             (self.check_one_in, self.compare_one_in) = (check_one_in, 100);
         }
     }
 
+    /// The real company's cores of query nodes, in proportion. One is to be killed, so there are at least two.
+    pub fn cores_in_proportion(&self) -> u32 {
+        (REAL_QUERY_CORES * self.shape.orders as f64 / REAL_ORDERS).round().max(2.0) as u32
+    }
+
     pub fn turn_into(&mut self, side: Side) {
         self.side = Some(side);
+        if !matches!(side, Side::Headroom | Side::Viewers) {
+            self.stream_alone = 0;
+        }
         let shape = &mut self.shape;
         match side {
-            Side::Cold | Side::ManyTables | Side::Failure => {}
+            Side::Cold | Side::ManyTables | Side::Headroom | Side::Failure => {}
             Side::Elastic if self.size == Size::Smoke => self.resize_fleet(&[2, 8, 24, 2], 36),
             Side::Elastic => self.resize_fleet(&[2, 8, 24, 2], 180),
             Side::Rescale => {
@@ -200,6 +228,10 @@ impl Plan {
             Side::Hogs => {
                 (self.warm_up, self.measured) = (20 * SECOND, 3 * 30 * SECOND);
                 (self.bursts, self.reuse_aggregates) = (false, false);
+            }
+            Side::Peak => {
+                (self.warm_up, self.measured) = (20 * SECOND, 15 * 32 * SECOND);
+                (self.dashboards_per_second, self.bursts, self.reuse_aggregates) = (0.0, false, false);
             }
             Side::BigDelta => self.delta_versions = std::mem::take(&mut shape.orders),
             Side::Slope => (self.warm_up, self.bursts) = (self.warm_up.min(10 * SECOND), false),
@@ -277,5 +309,24 @@ impl std::str::FromStr for Driver {
             Some((Ok(number), Ok(of))) if (1..=of).contains(&number) => Ok(Driver { index: number - 1, of }),
             _ => Err("the second of four drivers is 2/4"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn model_shrinks_everything_but_time_in_proportion_to_its_orders() {
+        let of = |orders| {
+            let mut plan = Plan::new(Size::Quick, 1);
+            plan.scale_for(Some(Side::Model), orders);
+            let Shape { changes_per_second, players, items, speed, .. } = plan.shape;
+            assert!((speed - 1.0).abs() < 1e-9, "{speed}");
+            (changes_per_second, players, items, plan.cores_in_proportion())
+        };
+        assert_eq!(of(None), (8000.0, 20_000, 400, 10));
+        assert_eq!(of(Some(800_000_000)), (3200.0, 8000, 160, 4));
+        assert_eq!(of(Some(10_000_000_000)), (40_000.0, 100_000, 2000, 51));
     }
 }

@@ -14,7 +14,7 @@ use serde::Deserialize;
 
 use crate::fleet::Fleet;
 
-static HTTP: LazyLock<reqwest::Client> = LazyLock::new(|| {
+pub static HTTP: LazyLock<reqwest::Client> = LazyLock::new(|| {
     let builder = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5));
     builder.build().expect("plain HTTP needs nothing from the system")
 });
@@ -33,6 +33,8 @@ pub struct NodeStatus {
     pub dir: Option<PathBuf>,
     pub state: String,
     pub leader: Option<bool>,
+    pub zone: Option<String>,
+    pub rpc: Option<String>,
     pub http: String,
     pub sql: Option<String>,
 }
@@ -51,7 +53,8 @@ impl Status {
         let node = |row: Vec<String>| {
             let [name, role, state, leader, http, sql] = row.try_into().ok().context("six columns were asked for")?;
             let sql = (role == "query").then_some(sql);
-            anyhow::Ok(NodeStatus { name, role, pid: None, dir: None, state, leader: Some(leader == "t"), http, sql })
+            let (pid, dir, zone, rpc) = Default::default();
+            anyhow::Ok(NodeStatus { name, role, pid, dir, state, leader: Some(leader == "t"), zone, rpc, http, sql })
         };
         let rows = fleet.query("SELECT name, role, state, leader, http, sql FROM silt.nodes").await?;
         let emulator = emulator_url.map(|url| Emulator { pid: None, url: url.trim_end_matches('/').to_owned() });

@@ -11,11 +11,12 @@ use tokio::time::Instant;
 use crate::args::Args;
 use crate::cluster::Cluster;
 use crate::cores::Cores;
+use crate::drive::bulk::{self, Bucket};
 use crate::drive::preload::{self, Loaded};
 use crate::drive::{DriverState, ending, views};
 use crate::fleet::Fleet;
 use crate::history::{History, NEVER, Write};
-use crate::plan::{Driver, Plan, Side};
+use crate::plan::{Driver, Plan, Side, Size};
 use crate::report::{Evidence, Report};
 use crate::side::{self, Script};
 use crate::watch::{self, Observations, Watched};
@@ -50,13 +51,19 @@ impl Target {
             let query_nodes = match plan.fleets.first() {
                 Some(first) => first.nodes,
                 _ if plan.side == Some(Side::SlowNode) => QUERY_NODES + 1,
-                _ if plan.size == crate::plan::Size::Smoke => 2,
-                _ if plan.side == Some(Side::Model) => 8,
+                _ if plan.side == Some(Side::Peak) => 6,
+                _ if plan.size == Size::Smoke => 2,
+                _ if plan.side == Some(Side::Model) => plan.cores_in_proportion(),
                 _ => QUERY_NODES,
             };
             let cluster = cluster.insert(Cluster::new(&args.cluster, query_nodes, cores.clone())?);
-            if plan.size == crate::plan::Size::Full && args.cluster.silt.is_none() {
-                cluster.share_query_memory(QUERY_MEMORY_BYTES, args.cluster.query_nodes.unwrap_or(query_nodes));
+            let memory_bytes = match (plan.size, plan.side) {
+                (Size::Smoke, _) => None,
+                (_, Some(Side::Model)) => Some(side::model::MEMORY_BYTES_A_CORE * u64::from(query_nodes)),
+                (size, _) => (size == Size::Full && args.cluster.silt.is_none()).then_some(QUERY_MEMORY_BYTES),
+            };
+            if let Some(memory_bytes) = memory_bytes {
+                cluster.share_query_memory(memory_bytes, args.cluster.query_nodes.unwrap_or(query_nodes));
             }
             if will_load && cluster.exists() {
                 let require_no_tables = async |addresses: Vec<String>| {
@@ -65,20 +72,32 @@ impl Target {
                 };
                 cluster.inspect(require_no_tables).await?;
             }
-            cluster.up(&side::cluster_options(plan)).await?;
+            let mut options = side::cluster_options(plan);
+            options.extend(args.bulk_load.then(|| format!("--allow-location={}", bulk::LOCATION)));
+            cluster.up(&options).await?;
             addresses = cluster.last_status().sql_addresses();
             ensure!(!addresses.is_empty(), "no query node is up");
         }
         // Where nothing is meant to fail, a slow probe is only a busy node.
-        let patience =
-            if matches!(plan.side, Some(Side::Elastic | Side::Rescale | Side::Failure)) { 1500 } else { 60_000 };
+        let patience = match plan.side {
+            Some(Side::Peak) => 1000,
+            Some(Side::Elastic | Side::Rescale | Side::Failure) => 1500,
+            _ => 60_000,
+        };
         let fleet = Arc::new(Fleet::new(addresses, Duration::from_millis(patience)));
         Ok(Target { cluster, fleet, workload: Arc::new(Workload::new(plan.shape.clone())) })
     }
 
     async fn load(&self, args: &Args) -> anyhow::Result<Loaded> {
         let driver = args.driver.unwrap_or(Driver::ONLY);
-        let loaded = preload::load(&self.workload, &self.fleet, driver, args.load_connections.into()).await?;
+        let mut bucket = None;
+        if args.bulk_load {
+            let own = self.cluster.as_ref().and_then(|cluster| Some(cluster.last_status().emulator?.url));
+            let url = own.or_else(|| args.emulator.clone()).context("--bulk-load needs the emulator as its store")?;
+            bucket = Some(Bucket::create(&url).await.context("making a bucket for the orders")?);
+        }
+        let connections = args.load_connections.into();
+        let loaded = preload::load(&self.workload, &self.fleet, driver, connections, bucket.as_ref()).await?;
         eprintln!("Loaded {loaded}");
         Ok(loaded)
     }
@@ -158,11 +177,15 @@ pub async fn run(args: &Args, mut plan: Plan, cores: &Cores) -> anyhow::Result<R
     let target = Target::open(args, &plan, cores, !args.skip_load).await?;
     let loaded = if args.skip_load { None } else { Some(target.load(args).await?) };
     let mut earlier = target.resume(&mut plan, Driver::ONLY).await?;
-    // `slope` first measures the stream without them.
-    if plan.side != Some(Side::Slope) {
+    // `slope` first measures the stream without them, and `model` first ages its table.
+    if !matches!(plan.side, Some(Side::Slope | Side::Model)) {
         views::declare(&plan, &target.fleet).await?;
     }
-    earlier.answers = side::prepare(&plan, &target.workload, &target.fleet, target.cluster.as_ref()).await?;
+    let (cluster, connections) = (target.cluster.as_ref(), args.load_connections.into());
+    earlier.answers = side::prepare(&plan, &target.workload, &target.fleet, cluster, connections).await?;
+    if plan.side == Some(Side::Model) {
+        views::declare(&plan, &target.fleet).await?;
+    }
 
     let run = target.begin(args, &plan, earlier)?;
     let script = async {

@@ -110,6 +110,7 @@ impl S3 for Api {
     }
 
     async fn create_bucket(&self, request: S3Request<CreateBucketInput>) -> Reply<CreateBucketOutput> {
+        self.spread.ask_others::<()>("bucket", &request.input.bucket).await.map_err(S3Error::internal_error)?;
         self.blocking(move |buckets| buckets.create_bucket(&request.input.bucket).map_err(failed)).await?;
         reply(CreateBucketOutput::default())
     }

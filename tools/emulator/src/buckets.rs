@@ -25,6 +25,8 @@ use serde::{Deserialize, Serialize};
 
 /// No bucket's name may start with a dot, so such folders are ours.
 const DRAFTS: &str = ".drafts";
+/// A sync of fewer bytes than this waits for no [turn](Buckets::sync_in_turn).
+const SMALL_SYNC_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Attributes {
@@ -67,6 +69,7 @@ impl Condition {
 /// An object that is being written. Dropping it removes it.
 pub(crate) struct Draft {
     pub file: File,
+    pub synced_bytes: u64,
     path: PathBuf,
 }
 
@@ -80,6 +83,7 @@ pub(crate) struct Buckets {
     root: PathBuf,
     index: Mutex<BTreeMap<String, Bucket>>,
     created: AtomicU64,
+    large_sync: Mutex<()>,
     /// Conditions are atomic only within one process.
     _lock: File,
 }
@@ -101,7 +105,13 @@ impl Buckets {
             }
         }
         fs::create_dir(root.join(DRAFTS))?;
-        Ok(Self { root, index: Mutex::new(index), created: AtomicU64::new(0), _lock: lock })
+        Ok(Self {
+            root,
+            index: Mutex::new(index),
+            created: AtomicU64::new(0),
+            large_sync: Mutex::default(),
+            _lock: lock,
+        })
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -153,7 +163,14 @@ impl Buckets {
 
     pub fn draft(&self) -> S3Result<Draft> {
         let path = self.root.join(DRAFTS).join(rand::random::<u128>().to_string());
-        Ok(Draft { file: File::create_new(&path).map_err(failed)?, path })
+        Ok(Draft { file: File::create_new(&path).map_err(failed)?, synced_bytes: 0, path })
+    }
+
+    /// A log node may share this disk, and its syncs wait for all that the disk has been given. So large writes go to it one at a
+    /// time. See journal/disk-bytes.md.
+    pub fn sync_in_turn(&self, draft: &Draft, unsynced_bytes: u64) -> S3Result<()> {
+        let _turn = (unsynced_bytes >= SMALL_SYNC_BYTES).then(|| self.large_sync.lock());
+        draft.file.sync_all().map_err(failed)
     }
 
     pub fn commit(
@@ -167,7 +184,7 @@ impl Buckets {
         trailer.extend((trailer.len() as u32).to_le_bytes());
         draft.file.write_all(&trailer).map_err(failed)?;
         if !is_hidden(bucket) {
-            draft.file.sync_all().map_err(failed)?;
+            self.sync_in_turn(&draft, object.size_bytes - draft.synced_bytes)?;
         }
 
         let path = self.path(bucket, &object.key);

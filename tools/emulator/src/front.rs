@@ -81,6 +81,10 @@ impl Front {
             Disposition::Served | Disposition::CutShort | Disposition::ReplyLost => {}
         }
 
+        if request.headers().contains_key("x-amz-server-side-encryption") && !begins_object(&request) {
+            return refuse(request, StatusCode::BAD_REQUEST, "InvalidArgument").await;
+        }
+
         if method == Method::PUT {
             request =
                 request.map(|body| self.carry(body, treatment.bytes_per_second, |stats| &mut stats.bytes_written));
@@ -169,6 +173,10 @@ impl Front {
                 let listing: Listing = serde_json::from_slice(body)?;
                 json!(self.buckets.inspect(&listing.bucket, |objects| listing.offer(objects))?)
             }
+            ("POST", "own/bucket") => {
+                let (bucket, buckets): (String, _) = (serde_json::from_slice(body)?, self.buckets.clone());
+                json!(tokio::task::spawn_blocking(move || buckets.create_bucket(&bucket)).await??)
+            }
             ("POST", "own/delete") => {
                 let ((bucket, keys), buckets): ((String, Vec<String>), _) =
                     (serde_json::from_slice(body)?, self.buckets.clone());
@@ -195,6 +203,11 @@ fn verb_of(request: &HttpRequest) -> Verb {
         Method::POST if parameters.any(|name| name == "delete") => Verb::Delete,
         _ => Verb::Put,
     }
+}
+
+/// Whether it is a whole put or the start of an upload. S3 lets no other request say how to encrypt.
+fn begins_object(request: &HttpRequest) -> bool {
+    verb_of(request) == Verb::Put && !request.uri().query().is_some_and(|query| query.contains("uploadId="))
 }
 
 async fn refuse(request: HttpRequest, status: StatusCode, code: &str) -> Result<HttpResponse, StdError> {

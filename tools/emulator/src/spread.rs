@@ -1,8 +1,8 @@
 //! One bucket on several machines, for when it outgrows a disk.
 //!
 //! Each key has one owner, by its hash. Any machine takes any request. One about another's key is passed on as it
-//! came, signature and all, and meets its fate there, so a condition is still checked under one lock. A listing, a
-//! bulk delete, the counters and the faults concern them all: the machine that is asked asks the rest, below
+//! came, signature and all, and meets its fate there, so a condition is still checked under one lock. A new bucket,
+//! a listing, a bulk delete, the counters and the faults concern them all: the machine that is asked asks the rest, below
 //! `/_emulator/own/`.
 //!
 //! Nothing is replicated, so the machines must be the same, in the same order, for as long as the data is wanted. A copy

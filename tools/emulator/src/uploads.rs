@@ -119,7 +119,8 @@ impl Upload {
             }
             size_bytes += io::copy(&mut file.take(part.size_bytes), &mut draft.file).map_err(failed)?;
             // A log node may share this disk, and its sync would wait behind one of the whole object.
-            draft.file.sync_data().map_err(failed)?;
+            buckets.sync_in_turn(&draft, part.size_bytes)?;
+            draft.synced_bytes = size_bytes;
             digest.update(&u128::from_str_radix(&part.etag, 16).unwrap_or(0).to_be_bytes());
         }
         let etag = format!("{}-{}", hex(&digest.finalize()), parts.len());

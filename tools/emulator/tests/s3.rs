@@ -1,12 +1,14 @@
 //! The emulator through a stock S3 client. The fault model's own statistics are tested beside it.
 
 use std::path::Path;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::MultipartStore;
+use object_store::signer::Signer;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 use serde_json::{Value, json};
 use silt_emulator::{BUCKET, Emulator, FaultModel, KEY, Spread};
@@ -169,6 +171,21 @@ async fn faults_switch_on_and_off() {
         server.read("x").await.unwrap();
         assert!(start.elapsed().as_millis() >= 250);
     }
+}
+
+#[tokio::test]
+async fn a_new_bucket_is_on_every_machine() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = Server::start_three(folder.path()).await;
+    let builder = AmazonS3Builder::new().with_endpoint(&servers[0].url).with_allow_http(true).with_bucket_name("new");
+    let s3 = builder.with_access_key_id(KEY).with_secret_access_key(KEY).build().unwrap();
+    let url = s3.signed_url(reqwest::Method::PUT, &"".into(), Duration::from_secs(60)).await.unwrap();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.put(url.as_str()).send().await.unwrap().error_for_status().unwrap();
+    for key in 0..30 {
+        s3.put(&key.to_string().into(), "0123".into()).await.unwrap();
+    }
+    assert_eq!(s3.list(None).try_collect::<Vec<_>>().await.unwrap().len(), 30);
 }
 
 #[tokio::test]

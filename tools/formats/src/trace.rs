@@ -1,15 +1,16 @@
 //! Finds the whole layout of a serde type, by posing as a deserializer and noting what the type asks for.
 //!
-//! One pass builds one value, and so sees one variant of each enum on its way. Passes are repeated, with random choices,
-//! until every variant has been seen. The values that showed something new become the seeds for fuzzing.
+//! One pass builds one value, and so sees one variant of each enum on its way. Passes are repeated until every variant has
+//! been seen, and choose the variants that lead to those still unseen. The values that showed something new become the seeds for fuzzing.
 //!
 //! `serde-reflection` works in the same way, but tells types apart by their bare names. It would take `Range<u32>` and
 //! `Range<u64>`, or two structs called `Header`, for one type.
 
 use std::any::type_name;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, Visitor};
@@ -30,6 +31,10 @@ pub struct Tracer {
     names: BTreeMap<(&'static str, bool), String>,
     /// The variants of each enum that have not been seen yet.
     unseen: BTreeMap<String, Vec<usize>>,
+    /// For each enum, the enums that have been met inside each of its variants.
+    enclosed: BTreeMap<String, BTreeMap<usize, BTreeSet<String>>>,
+    /// The enums that the present pass is inside of, and the variant of each.
+    choices: Vec<(String, usize)>,
     /// The definitions that the present pass is inside of.
     path: Vec<String>,
     /// The words of the member that is being traced.
@@ -45,6 +50,8 @@ impl Tracer {
             layout: Layout::default(),
             names: BTreeMap::new(),
             unseen: BTreeMap::new(),
+            enclosed: BTreeMap::new(),
+            choices: Vec::new(),
             path: Vec::new(),
             shape: Vec::new(),
             variants_seen: 0,
@@ -82,6 +89,13 @@ impl Tracer {
     /// Inside a type that holds itself, collections are left empty so that the value ends, and nothing is noted.
     fn is_recursing(&self) -> bool {
         self.path.iter().enumerate().any(|(depth, name)| self.path[..depth].contains(name))
+    }
+
+    /// A variant of this enum that holds an enum with unseen variants.
+    fn promising_variant(&mut self, name: &str) -> Option<usize> {
+        let is_unfinished = |inner: &String| !self.unseen[inner].is_empty();
+        let promising = self.enclosed.get(name)?.iter().filter(|(_, inner)| inner.iter().any(is_unfinished));
+        promising.map(|(&index, _)| index).choose(&mut self.random)
     }
 
     fn name_of<T>(&mut self, short_name: &str) -> String {
@@ -211,10 +225,19 @@ impl<'de> Deserializer<'de> for &mut Tracer {
         let is_recursing = self.is_recursing();
         let unseen = self.unseen.entry(name.clone()).or_insert_with(|| (0..variants.len()).collect());
         let new_variant = if is_recursing { None } else { unseen.pop() };
-        let index = new_variant.unwrap_or_else(|| self.random.random_range(0..variants.len()));
+        let mut wanted = new_variant;
+        if !is_recursing {
+            for (outer, index) in &self.choices {
+                self.enclosed.entry(outer.clone()).or_default().entry(*index).or_default().insert(name.clone());
+            }
+            wanted = wanted.or_else(|| self.promising_variant(&name));
+        }
+        let index = wanted.unwrap_or_else(|| self.random.random_range(0..variants.len()));
+        self.choices.push((name.clone(), index));
         let path = format!("{name}.{}", variants[index]);
         let (value, member) =
             self.member(variants[index], |tracer| visitor.visit_enum(Variant { tracer, index, path }))?;
+        self.choices.pop();
         if new_variant.is_some() {
             self.variants_seen += 1;
             self.layout.definitions.get_mut(&name).expect("it was defined above").members[index] = member;

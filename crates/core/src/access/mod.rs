@@ -83,6 +83,9 @@ pub struct SqlRole {
     /// The `silt.foreign_keys` that its sessions start with.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub foreign_keys: Option<ForeignKeys>,
+    /// The attribute `BYPASSRLS`. Its members do not inherit it.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub bypasses_policies: bool,
 }
 
 impl SqlRole {
@@ -201,6 +204,7 @@ impl Access {
             AccessEdit::PutRole(id, new) => self.roles.get(id).is_some_and(|old| {
                 old.is_superuser && !new.is_superuser
                     || old.inherits && !new.inherits
+                    || old.bypasses_policies && !new.bypasses_policies
                     || !old.member_of.is_subset(&new.member_of)
             }),
             AccessEdit::DropRole(_) | AccessEdit::NoteRevocation => true,
@@ -275,6 +279,15 @@ impl Access {
         self.roles.get(&role).is_some_and(|role| role.is_superuser)
     }
 
+    pub fn bypasses_policies(&self, role: RoleId) -> bool {
+        self.roles.get(&role).is_some_and(|role| role.is_superuser || role.bypasses_policies)
+    }
+
+    /// The role itself, and those whose rights it inherits.
+    pub fn held_roles(&self, role: RoleId) -> Vec<RoleId> {
+        self.reachable(role, |role| role.inherits)
+    }
+
     /// The role itself, and those that it is a member of through a chain of roles that all pass `is_followed`.
     fn reachable(&self, role: RoleId, is_followed: impl Fn(&SqlRole) -> bool) -> Vec<RoleId> {
         let mut found = Vec::from_iter(self.roles.contains_key(&role).then_some(role));
@@ -302,7 +315,7 @@ impl Access {
 
     /// Whether `role` has the rights of `other` without `SET ROLE`.
     pub fn has_rights_of(&self, role: RoleId, other: RoleId) -> bool {
-        self.is_superuser(role) || self.reachable(role, |role| role.inherits).contains(&other)
+        self.is_superuser(role) || self.held_roles(role).contains(&other)
     }
 
     /// Whether the role has all of these privileges on the object that `acl` belongs to.
@@ -311,7 +324,7 @@ impl Access {
             return true;
         }
         let granted = |role| acl.grants.get(&role).copied().unwrap_or_default();
-        let held = self.reachable(role, |role| role.inherits).into_iter().map(|role| {
+        let held = self.held_roles(role).into_iter().map(|role| {
             let implied = match role {
                 _ if role == acl.owner => wanted,
                 RoleId::READ_ALL_DATA => Privileges::SELECT | Privileges::USAGE,

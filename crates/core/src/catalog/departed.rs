@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Annotations, COPIES_SCHEMA, Catalog, Checkpoint, Relation, Table, Tablet};
+use super::{Annotations, COPIES_SCHEMA, Catalog, Checkpoint, Counter, Relation, Table, Tablet};
 use crate::access::{Acl, RoleId};
 use crate::names::SYSTEM_SCHEMAS;
-use crate::{ColumnId, Lsn, RelationName, SequenceId, TableId, UnixMillis};
+use crate::{ColumnId, CounterId, Lsn, RelationName, SequenceId, TableId, UnixMillis};
 
 /// Only the last of each is kept, so a tool that drops the same names in every run adds nothing to the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,7 +34,10 @@ pub struct DepartedTable {
     pub is_undropped: bool,
     /// It follows `REASSIGN OWNED`, as the owner in its manifest does not.
     pub owner: RoleId,
-    /// Of its columns that name a lender, which its manifest lacks. It moves on if that lender loses its sequence.
+    /// As they were then. Its manifest lacks them, and the catalog keeps them for as long as it keeps this.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub counters: BTreeMap<CounterId, Counter>,
+    /// Only before data version 18: of its columns that name a lender. It moves on if that lender loses its sequence.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub borrowed: BTreeMap<ColumnId, ColumnNumbering>,
     pub rows: DepartedRows,
@@ -52,7 +55,7 @@ pub enum DepartedRows {
     GivenUp(String),
 }
 
-/// How far the values of a column had come.
+/// How far the values of a column had come, before data version 18.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ColumnNumbering {
     /// The sequence that gave them, which may be its lender's.
@@ -69,6 +72,9 @@ pub struct UnsavedTable {
     pub tablets: Vec<Arc<Tablet>>,
     acl: Acl,
     annotations: Option<Arc<Annotations>>,
+    /// What the store lacked when a checkpoint last tried to save it.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub damage: Option<String>,
 }
 
 impl DepartedTable {
@@ -79,6 +85,11 @@ impl DepartedTable {
 
     pub fn saved(&self) -> Option<&Checkpoint> {
         if let DepartedRows::Saved(saved) = &self.rows { Some(saved) } else { None }
+    }
+
+    pub(super) fn with_damage(&self, damage: &str) -> Option<Self> {
+        let unsaved = UnsavedTable { damage: Some(damage.to_owned()), ..self.unsaved()?.clone() };
+        Some(Self { rows: DepartedRows::Unsaved(Arc::new(unsaved)), ..self.clone() })
     }
 
     pub fn unsaved(&self) -> Option<&UnsavedTable> {
@@ -117,9 +128,20 @@ impl Catalog {
         let annotations = self.annotations.get(&table.name).cloned();
         let owner = acl.owner;
         let identity = table.lineage.identity;
-        let borrowed = self.borrowed_by(&table);
-        let rows = DepartedRows::Unsaved(Arc::new(UnsavedTable { table, tablets, acl, annotations }));
-        DepartedTable { at, table: id, stand_in, identity, is_undropped: false, owner, borrowed, rows, passed: None }
+        let (counters, borrowed) = (self.counters_of(&table), self.borrowed_by(&table));
+        let rows = DepartedRows::Unsaved(Arc::new(UnsavedTable { table, tablets, acl, annotations, damage: None }));
+        DepartedTable {
+            at,
+            table: id,
+            stand_in,
+            identity,
+            is_undropped: false,
+            owner,
+            counters,
+            borrowed,
+            rows,
+            passed: None,
+        }
     }
 
     /// A catalog that has only the unsaved among these tables, each with its stand-in for an id and for a name.

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Annotations, AutoRollupEdit, Catalog, Checkpoint, ClusterTaskEdit, Departure, File, FoldScope, HeatMap,
-    HistoryEdit, Job, JobOutput, LineageEdit, Load, Member, Namespace, Pin, PoolEdit, PoolName, Relation, Retired,
-    Rosters, SourceEdit, Split, Table, Tablet, UnusedSequence, View,
+    Annotations, AutoRollupEdit, Catalog, Checkpoint, ClusterTaskEdit, CounterEdit, Departure, Expiry, File, FoldScope,
+    HeatMap, HistoryEdit, Job, JobOutput, LineageEdit, Load, Member, Namespace, Pin, PolicyEdit, PoolEdit, PoolName,
+    Relation, Retired, Rosters, SourceEdit, Split, Table, Tablet, UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -123,7 +123,7 @@ pub enum Edit {
         name: RelationName,
         annotations: Arc<Annotations>,
     },
-    /// Raises the count of a sequence's reserved values.
+    /// Only before data version 18: raises the count of a sequence's reserved values.
     ReserveValues {
         table: TableId,
         sequence: SequenceId,
@@ -166,7 +166,7 @@ pub enum Edit {
     Task(ClusterTaskEdit),
     SetForeignKeys(ForeignKeys),
     Source(SourceEdit),
-    /// Gives each of two tables the other's name. Views, privileges and comments stay with the names.
+    /// Gives each of two tables the other's name. Views, privileges, policies and comments stay with the names.
     ExchangeNames(TableId, TableId),
     History(HistoryEdit),
     AutoRollup(AutoRollupEdit),
@@ -180,6 +180,12 @@ pub enum Edit {
     SetBacklogged(Arc<BTreeSet<TabletId>>),
     /// Records that this entry has replaced all of the table's rows.
     NoteEmptying(TableId),
+    Counter(CounterEdit),
+    Policy {
+        table: TableId,
+        edit: PolicyEdit,
+    },
+    SetExpiry(Expiry),
 }
 
 impl Catalog {
@@ -195,6 +201,7 @@ impl Catalog {
                     self.add_tablet(lsn, id, hashes, replicas.clone());
                 }
                 self.follow_lenders(id, None);
+                self.follow_pointers(lsn, id, None);
             }
             Edit::AlterTable { table: id, name, schema } => {
                 let before = self.tables[id].clone();
@@ -202,11 +209,13 @@ impl Catalog {
                 self.names.remove(&table.name);
                 self.names.insert(name.clone(), Relation::Table(*id));
                 let old_name = std::mem::replace(&mut table.name, name.clone());
+                table.row_security.follow_columns(&before.schema, schema);
                 table.schema = schema.clone();
                 table.reserved =
-                    table.reserved.clone().into_iter().filter(|(id, _)| schema.has_sequence(*id)).collect();
+                    table.reserved.clone().into_iter().filter(|(id, _)| schema.has_old_sequence(*id)).collect();
                 self.move_details(&old_name, Some(name));
                 self.follow_lenders(*id, Some(&before));
+                self.follow_pointers(lsn, *id, Some(&before));
             }
             Edit::TruncateTable { table } => {
                 self.note_departure(lsn, *table, Departure::Truncated(*table));
@@ -224,6 +233,7 @@ impl Catalog {
                 self.move_details(&name, None);
                 let before = self.tables.remove(table);
                 self.follow_lenders(*table, before.as_deref());
+                self.follow_pointers(lsn, *table, before.as_deref());
                 self.forget_heat(*table);
                 self.auto_rollups.drop_table(*table);
             }
@@ -232,6 +242,8 @@ impl Catalog {
                 let before = Arc::make_mut(&mut self.tables[table]).reserved.insert(*sequence, *count);
                 assert!(before <= Some(*count), "a sequence's values are never reserved twice");
             }
+            Edit::Counter(edit) => self.edit_counter(lsn, edit),
+            Edit::Policy { table, edit } => self.edit_policy(*table, edit),
             Edit::PutView { name, view } => {
                 self.next.view = self.next.view.max(view.id.map_or(0, |id| id + 1));
                 self.names.insert(name.clone(), Relation::View(view.clone()));
@@ -266,9 +278,11 @@ impl Catalog {
                 self.rename(renamed)
             }
             &Edit::ExchangeNames(one, other) => {
-                for (id, name) in [(one, self.tables[&other].name.clone()), (other, self.tables[&one].name.clone())] {
-                    self.names.insert(name.clone(), Relation::Table(id));
-                    Arc::make_mut(&mut self.tables[&id]).name = name;
+                for (id, from) in [(one, self.tables[&other].clone()), (other, self.tables[&one].clone())] {
+                    self.names.insert(from.name.clone(), Relation::Table(id));
+                    let table = Arc::make_mut(&mut self.tables[&id]);
+                    table.name = from.name.clone();
+                    table.row_security = from.row_security.clone();
                 }
             }
             Edit::NoteErasure(table) => Arc::make_mut(&mut self.tables[table]).has_erasures = true,
@@ -312,6 +326,7 @@ impl Catalog {
             Edit::FinishCheckpoint(checkpoint) => {
                 self.checkpoint = Some(checkpoint.clone());
                 self.open_checkpoint = None;
+                self.forget_counters(checkpoint.lsn);
             }
             &Edit::ExtendLine { token, unwitnessed_marks } => {
                 self.line = super::LineMark { number: self.line.number + 1, lsn, token };
@@ -360,6 +375,7 @@ impl Catalog {
                 self.history.apply(lsn, edit);
             }
             Edit::SetForeignKeys(choice) => self.foreign_keys = *choice,
+            Edit::SetExpiry(expiry) => self.expiry = *expiry,
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
             Edit::AutoRollup(edit) => self.auto_rollups.apply(edit),
@@ -403,6 +419,7 @@ impl Catalog {
         };
         let followers = Vec::from_iter(users.map(follow));
         self.names.extend(followers);
+        self.rebind_policies(renamed);
     }
 
     /// Privileges and annotations are kept by name, so they must follow a relation that is renamed, and go with one that
@@ -489,13 +506,20 @@ impl Catalog {
         let load = self.loads.remove(&load).expect("only an open load commits");
         let hash_ranges = load.hash_ranges();
         assert_eq!(load.replicas.len(), hash_ranges.len(), "a load is placed before it commits");
+        let mut kept = Vec::new();
+        if load.appends_to.is_some() {
+            for id in Vec::from_iter(self.tables[&table].tablets.values().copied()) {
+                kept.extend(std::mem::take(&mut self.tablet_mut(id).files).values().cloned());
+            }
+        }
         self.retire_tablets(lsn, table);
         let loaded = Arc::make_mut(&mut self.tables[&table]);
         loaded.tablets.clear();
         loaded.family = load.copy.as_ref().map(|copy| copy.family).or(loaded.family);
         for (hashes, replicas) in hash_ranges.into_iter().zip(&load.replicas) {
             let tablet = self.add_tablet(lsn, table, hashes, replicas.clone());
-            tablet.files = load.files_in(hashes).map(|file| (file.id, file.clone())).collect();
+            let kept = kept.iter().filter(|file| hashes.covers(file.hashes));
+            tablet.files = load.files_in(hashes).chain(kept).map(|file| (file.id, file.clone())).collect();
             // A partial update that found no row before this must not expect to find one in the delta.
             tablet.folded_through = lsn;
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::file_columns::FileColumns;
-use crate::{Extent, FileId, HashRange, Lsn, ObjectName};
+use crate::{ColumnId, Extent, FileId, HashRange, Lsn, ObjectName, Schema};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct File {
@@ -25,9 +25,18 @@ pub struct File {
     pub columns: FileColumns,
     /// The file's oldest tombstones, if a fold has published any. Later tombstones are in the delta.
     pub bitmap: Option<Bitmap>,
+    /// The sort key that it was written under. It is empty in files from before data version 18.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub sorted_by: Vec<ColumnId>,
 }
 
 impl File {
+    /// Whether its rows are in the order that this schema asks for. Only speed depends on that.
+    pub fn is_sorted_for(&self, schema: &Schema) -> bool {
+        let is_in_first_order = self.sorted_by.is_empty() && !schema.is_reordered;
+        self.rows == 0 || is_in_first_order || self.sorted_by.starts_with(&schema.order_by)
+    }
+
     /// The size of the Parquet object.
     pub fn size_bytes(&self) -> u64 {
         self.footer.as_ref().map_or(0, |footer| footer.bytes.end)

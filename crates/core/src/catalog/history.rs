@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::departed::{DepartedRows, DepartedTable, Departure, UnsavedTable};
 use super::{Checkpoint, NextIds, Tablet};
-use crate::{Lsn, ObjectName, TableId, TabletId, UnixMillis};
+use crate::{Lsn, ObjectName, TableId, TabletId, UnixMillis, Value};
 
 /// Every checkpoint is kept for this fraction of the retention, and one in each such period for all of it.
 const PERIODS: u64 = 24;
@@ -71,6 +71,9 @@ pub struct KeptHistory {
     /// cluster, since a node that replays an old log from its start must agree with one that has read an old image.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub last_old_checkpoint: Option<Lsn>,
+    /// Rows of `silt.query_history` about DDL, by their ids, which their nodes could not write in time.
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<18, _, _, _>")]
+    pub parked_records: OrdMap<i64, Arc<Vec<Value>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +137,13 @@ pub enum HistoryEdit {
     Thin,
     /// Has the last checkpoint from before data version 17.
     NoteUpgrade(Option<Checkpoint>),
+    /// The unsaved table with this stand-in cannot be saved until the store has what it needs.
+    NoteDamage {
+        table: TableId,
+        damage: String,
+    },
+    /// Parks each of these records, or removes it.
+    SetParked(Vec<(i64, Option<Arc<Vec<Value>>>)>),
 }
 
 impl Default for KeptHistory {
@@ -150,6 +160,7 @@ impl Default for KeptHistory {
             offered: OrdMap::new(),
             backed_up_unoffered: None,
             last_old_checkpoint: None,
+            parked_records: OrdMap::new(),
         }
     }
 }
@@ -249,6 +260,9 @@ impl KeptHistory {
                 let is_given_up = departed.unsaved().is_some() && tables.contains(&departed.stand_in);
                 is_given_up.then(|| DepartedTable { rows: DepartedRows::GivenUp(why.clone()), ..departed.clone() })
             }),
+            HistoryEdit::NoteDamage { table, damage } => {
+                self.change_departed(|it| if it.stand_in == *table { it.with_damage(damage) } else { None });
+            }
             HistoryEdit::SetDeparted { key, to } => {
                 self.departed.remove(key);
                 self.departed.extend(to.clone().map(|to| (key.clone(), to)));
@@ -256,6 +270,12 @@ impl KeptHistory {
                 return;
             }
             HistoryEdit::Offer { name, checkpoint } => self.offer(name, checkpoint),
+            HistoryEdit::SetParked(records) => {
+                for (id, row) in records {
+                    self.parked_records.remove(id);
+                    self.parked_records.extend(row.clone().map(|row| (*id, row)));
+                }
+            }
             HistoryEdit::Thin => self.thin(),
             HistoryEdit::NoteUpgrade(last) => self.note_upgrade(last.as_ref()),
             HistoryEdit::NoteVacuum(_) => self.vacuumed_at = lsn,

@@ -29,7 +29,7 @@ pub struct TableLineage {
     columns: BTreeMap<ColumnId, (TableId, ColumnId)>,
     /// The [families](Table::family) that it was of before it was restored from another.
     former_families: BTreeSet<TableId>,
-    /// The ids that it had before each `UNDROP`, by which others may name it as their [lender](Catalog::lender_of).
+    /// The ids that it had before each `UNDROP`, by which columns from before data version 18 may name it as their lender.
     pub(super) dropped_as: BTreeSet<TableId>,
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::File;
+use super::{Catalog, File};
 use crate::{FileId, HashRange, JobId, Lsn, NodeName, ObjectName, SchemaVersion, TableId, UnixMillis};
 
 /// An open load. Its objects are kept until it commits or is aborted.
@@ -29,6 +29,9 @@ pub struct Load {
     pub replicas: Vec<Vec<NodeName>>,
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub copy: Option<TableCopy>,
+    /// For a bulk load that appends, the hash ranges of the table's tablets. The new tablets take over their files too.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub appends_to: Option<Vec<HashRange>>,
 }
 
 /// The terms of a load that shares the base files of a table in a kept manifest, under new ids.
@@ -47,19 +50,31 @@ pub struct TableCopy {
 /// The terms of a load that bypasses the log. Its commit replaces the table's tablets with new ones that hold its files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BulkLoad {
-    /// The snapshot at which the table was found to have no rows and no markers.
+    /// The snapshot at which the table was found to have no rows and no markers. For an append, to have all of them in its files.
     pub empty_at: Lsn,
     pub schema: SchemaVersion,
-    /// How many tablets the table will have. They divide the hashes evenly.
+    /// How many tablets the table will have. They divide the hashes evenly, unless the load appends.
     pub tablets: u32,
+}
+
+impl Catalog {
+    /// Whether a load is appending to the table, whose files must then stay as they are.
+    pub fn is_being_appended_to(&self, table: TableId) -> bool {
+        self.loads.values().any(|load| load.table == table && load.appends_to.is_some())
+    }
+
+    /// Those of all its tablets, or none if it does not exist.
+    pub fn files_of(&self, table: TableId) -> impl Iterator<Item = &Arc<File>> {
+        self.tables.get(&table).into_iter().flat_map(|table| self.tablets_of(table)).flat_map(|it| it.files.values())
+    }
 }
 
 impl Load {
     /// The hash range of each of its tablets. A load that goes through the log has one range for all its rows.
     pub fn hash_ranges(&self) -> Vec<HashRange> {
-        match &self.copy {
-            Some(copy) => copy.hash_ranges.clone(),
-            None => HashRange::ALL.divide(self.bulk.map_or(1, |bulk| bulk.tablets)),
+        match (&self.copy, &self.appends_to) {
+            (Some(TableCopy { hash_ranges, .. }), _) | (_, Some(hash_ranges)) => hash_ranges.clone(),
+            (None, None) => HashRange::ALL.divide(self.bulk.map_or(1, |bulk| bulk.tablets)),
         }
     }
 

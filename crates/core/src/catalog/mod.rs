@@ -6,28 +6,36 @@
 //! Chunks and tombstones are not here. They follow from the writes, and only delta nodes know them.
 
 mod auto_rollup;
+mod change_version;
 mod cluster_task;
+mod counters;
 mod departed;
 mod dropped;
 mod edit;
+mod expiry;
 mod file;
 mod file_columns;
 mod heat;
 mod history;
+mod holds;
+mod joining;
 mod lineage;
 mod load;
 mod member;
 mod namespace;
+mod old_sequences;
+mod policy;
 mod pool;
 mod relation;
 mod roster;
 mod rules;
 mod search_path;
 mod shard;
-mod shared_sequences;
 mod source;
 mod tablet;
 mod topic;
+mod topic_questions;
+mod topic_senders;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -36,10 +44,13 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use self::auto_rollup::{AutoRollup, AutoRollupEdit, AutoRollups, RollupLease};
+pub use self::change_version::ChangeVersion;
 pub use self::cluster_task::{ClusterTask, ClusterTaskEdit, ClusterTasks, TaskClaim};
+pub use self::counters::{Counter, CounterEdit, Counters, split_listed_name};
 pub use self::departed::{ColumnNumbering, DepartedRows, DepartedTable, Departure, UnsavedTable};
 pub use self::dropped::DroppedObjects;
 pub use self::edit::Edit;
+pub use self::expiry::Expiry;
 pub use self::file::{Bitmap, File, KeyIndex};
 pub use self::file_columns::{ColumnStats, FileColumns};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
@@ -48,6 +59,9 @@ pub use self::lineage::{LineageEdit, TableLineage};
 pub use self::load::{BulkLoad, Load, TableCopy};
 pub use self::member::{Member, MemberState, PoolName, Role};
 pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
+pub use self::policy::{
+    POLICY_ROW, Policy, PolicyCondition, PolicyEdit, RelationIdentity, RolePolicies, RowSecurity, only_readable,
+};
 pub use self::pool::{Pool, PoolEdit, PoolState};
 pub use self::relation::{Annotations, OnCommit, View};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
@@ -60,7 +74,12 @@ pub use self::source::{
     SourceState,
 };
 pub use self::tablet::{FoldScope, Job, JobOutput, Split, Tablet};
-pub use self::topic::{ChangeVersion, OriginTopic, SkippedRecords, TopicBackfill, TopicColumn};
+pub use self::topic::{OriginTopic, SkippedRecords, TopicBackfill, TopicColumn};
+pub use self::topic_questions::{GivenAnswer, QuestionKind, TopicAnswer, TopicQuestion};
+pub use self::topic_senders::{
+    ColumnEvent, ColumnLife, ColumnPresence, ColumnRenewal, SenderMark, SenderProgress, SentColumn, SnapshotReading,
+    TopicPlace, TopicSender, TopicSenders, UnmarkedRows,
+};
 use crate::access::Access;
 use crate::names::{KEPT_NAME_BYTES, cut};
 use crate::{
@@ -132,7 +151,9 @@ pub struct Catalog {
     pub heat: HeatMap,
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub tasks: ClusterTasks,
-    /// The tables with a column that names a [lender](Self::lender_of), so that dropping a table need not search them all.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub counters: Counters,
+    /// Only before data version 18: the tables with a column that names a lender.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub borrowers: Arc<BTreeSet<TableId>>,
     /// For the sessions and roles that have not chosen.
@@ -147,6 +168,8 @@ pub struct Catalog {
     pub history: KeptHistory,
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub auto_rollups: AutoRollups,
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub expiry: Expiry,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -165,7 +188,7 @@ pub struct Table {
     pub tablets: OrdMap<KeyHash, TabletId>,
     /// The LSN at which an `UPDATE` last changed primary keys. A key may name different rows before and after it.
     pub rekeyed_at: Lsn,
-    /// How many values of each of its sequences have been reserved. One that is absent has had none reserved.
+    /// Only before data version 18: how many values of each of its sequences have been reserved.
     #[serde(deserialize_with = "crate::envelope::bounded_map_since::<8, _, _, _>")]
     pub reserved: OrdMap<SequenceId, u64>,
     /// Read it through [`Self::family`].
@@ -180,6 +203,8 @@ pub struct Table {
     /// set it, so it does not matter from which snapshot a node was upgraded.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub emptied_at: Option<Lsn>,
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub row_security: Arc<RowSecurity>,
 }
 
 impl Table {
@@ -196,6 +221,7 @@ impl Table {
             lineage: Arc::default(),
             has_erasures: false,
             emptied_at: None,
+            row_security: Arc::default(),
         }
     }
 
@@ -308,6 +334,8 @@ impl Catalog {
             retired: Vector::new(),
             folding: true,
             foreign_keys: ForeignKeys::default(),
+            expiry: Expiry::default(),
+            counters: Counters::default(),
             borrowers: Arc::default(),
             ancestors: Vec::new(),
             heat: HeatMap::default(),
@@ -348,13 +376,6 @@ impl Catalog {
     /// Whether a table has been dropped or emptied since it had this [`Table::emptied_at`].
     pub fn was_emptied(&self, table: TableId, last: Option<Lsn>) -> bool {
         self.tables.get(&table).is_none_or(|table| table.emptied_at > last)
-    }
-
-    /// The columns whose sequences have this name. There can be several, as `a.b_c` and `a_b.c` show.
-    pub fn columns_with_sequence(&self, name: &RelationName) -> impl Iterator<Item = (&Table, &Column)> {
-        let tables = self.tables.values().filter(|table| table.name.schema() == name.schema());
-        let columns = tables.flat_map(|table| table.schema.columns.iter().map(move |column| (&**table, column)));
-        columns.filter(|(table, column)| self.owns_sequence(column) && table.sequence_name(column) == *name)
     }
 
     /// The table's tablets, in the order of their hash ranges.

@@ -29,6 +29,9 @@ pub struct View {
     /// Whether query nodes keep a rollup for it. That changes what it costs to read, and never what it shows.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub is_materialized: bool,
+    /// The option `security_invoker`: what it names is read with the rights and the policies of its reader, and not of its owner.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub is_invoker: bool,
 }
 
 impl View {
@@ -36,7 +39,15 @@ impl View {
         let mut depends_on = Vec::from_iter(bound_names.values().cloned());
         depends_on.sort();
         depends_on.dedup();
-        Self { query, depends_on, bound_names, id: Some(0), is_barrier: false, is_materialized: false }
+        Self {
+            query,
+            depends_on,
+            bound_names,
+            id: Some(0),
+            is_barrier: false,
+            is_materialized: false,
+            is_invoker: false,
+        }
     }
 
     /// Whether a reader's expressions must meet only the rows that it shows. In PostgreSQL a materialized view has no others.
@@ -58,12 +69,15 @@ impl View {
     }
 
     /// The same view after some relations have been given new names.
-    #[expect(clippy::disallowed_methods, reason = "the text is copied as it is")]
     pub fn following(&self, renamed: &BTreeMap<RelationName, RelationName>) -> Self {
         let follow = |(written, old)| (written, renamed.get(&old).cloned().unwrap_or(old));
-        let bound_names = self.bindings().into_iter().map(follow).collect();
-        let Self { id, is_barrier, is_materialized, .. } = *self;
-        Self { id, is_barrier, is_materialized, ..Self::new(self.query.clone(), bound_names) }
+        self.with_bindings(self.bindings().into_iter().map(follow).collect())
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "the text is copied as it is")]
+    pub(super) fn with_bindings(&self, bound_names: BTreeMap<WrittenName, RelationName>) -> Self {
+        let Self { id, is_barrier, is_materialized, is_invoker, .. } = *self;
+        Self { id, is_barrier, is_materialized, is_invoker, ..Self::new(self.query.clone(), bound_names) }
     }
 }
 

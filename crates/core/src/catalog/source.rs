@@ -10,7 +10,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::topic::OriginTopic;
-use super::{Catalog, RewriteStage, ShardRewrite};
+use super::{Catalog, RewriteStage, ShardRewrite, TopicAnswer, TopicQuestion};
 use crate::error::SqlState;
 use crate::{ClusterTaskId, Epoch, Error, Result, TableId, UnixMillis};
 
@@ -76,6 +76,9 @@ pub struct SourceOptions {
     pub allows_unlimited_wal: bool,
     /// Whether records with no schema have their decimals in base 64, and not in digits, if the user has said.
     pub has_binary_decimals: Option<bool>,
+    /// The operator's word that a new column's older rows always have the default that Debezium tells.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub fills_as_told: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -306,12 +309,32 @@ impl DatabaseSource {
         Some(self.rewrite_of(table).filter(has_alias).map_or_else(|| self.name.clone(), ShardRewrite::alias))
     }
 
+    /// Its name, if it shares its tables with other shards.
+    pub fn shard(&self) -> Option<&str> {
+        self.options.shard_column.as_ref().map(|_| &*self.name)
+    }
+
+    /// The one at which it has stopped.
+    pub fn question(&self) -> Option<&TopicQuestion> {
+        self.tables.iter().find_map(|table| table.origin.topic.question.as_ref())
+    }
+
+    /// The words that `RESUME TABLE … WITH` takes now.
+    pub fn answers(&self) -> Option<String> {
+        let named = self.question()?.answers().iter().filter(|answer| **answer != TopicAnswer::Recopy);
+        Some(Vec::from_iter(named.map(|answer| answer.word())).join(", "))
+    }
+
+    pub fn follows(&self, table: TableId) -> bool {
+        self.tables.iter().any(|it| it.mirror == table || it.copy == Some(table))
+    }
+
     /// That of its own shard.
     pub fn rewrite_of(&self, table: TableId) -> Option<&ShardRewrite> {
         self.rewrites.iter().find(|it| it.table == table && it.shard == self.name)
     }
 
-    fn fed_tables(&self) -> impl Iterator<Item = TableId> {
+    pub fn fed_tables(&self) -> impl Iterator<Item = TableId> {
         let followed = self.tables.iter().flat_map(|table| [table.mirror].into_iter().chain(table.copy));
         BTreeSet::from_iter(followed.chain(self.rewrites.iter().map(|it| it.table))).into_iter()
     }
@@ -337,6 +360,12 @@ impl DatabaseSources {
 
     pub fn feeding(&self, table: TableId) -> Option<&DatabaseSource> {
         self.feeders(table).next()
+    }
+
+    /// The source that fills and releases a shard's held columns: its own, or if that has left, the first from Kafka.
+    pub fn keeper_of(&self, table: TableId, shard: Option<&str>) -> Option<&DatabaseSource> {
+        let able = || self.feeders(table).filter(|it| it.kind() == SourceKind::Kafka && it.follows(table));
+        able().find(|it| it.shard() == shard).or_else(|| able().min_by_key(|it| it.task))
     }
 
     /// The shards of which the table has a part of a first copy, for which no source has a rewrite.
@@ -402,6 +431,17 @@ impl DatabaseSources {
 }
 
 impl Catalog {
+    /// Those of a source's mirrors that nothing may read, whichever shard holds them, as `silt.sources` lists them.
+    pub fn held_columns_of(&self, source: &DatabaseSource) -> Option<String> {
+        let mut names = Vec::new();
+        for table in &source.tables {
+            let mut held = Vec::from_iter(self.tables[&table.mirror].schema.held_columns());
+            held.sort_by_key(|column| column.id);
+            names.extend(held.iter().map(|column| format!("{}.{}", table.origin.name, column.name)));
+        }
+        (!names.is_empty()).then(|| names.join(", "))
+    }
+
     /// Refuses a change to a source's table, unless `writer` is the task of one of its sources.
     pub fn check_not_fed(&self, table: TableId, writer: Option<ClusterTaskId>) -> Result<()> {
         match self.sources.by_table.get(&table) {
@@ -413,6 +453,15 @@ impl Catalog {
                 Err(self.refusal(table, why))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Refuses a change that would be lost when a new copy takes the mirror's place.
+    pub fn check_not_being_replaced(&self, table: TableId) -> Result<()> {
+        let mut mirrored = self.sources.feeders(table).flat_map(|source| &source.tables);
+        match mirrored.any(|it| it.mirror == table && it.copy.is_some()) {
+            true => Err(self.refusal(table, "which is copying it: try again when that is done")),
+            false => Ok(()),
         }
     }
 

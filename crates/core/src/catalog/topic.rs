@@ -2,6 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::change_version::ChangeVersion;
+use super::topic_questions::{GivenAnswer, QuestionKind, TopicAnswer, TopicQuestion};
+use super::topic_senders::TopicSenders;
+use crate::marks::Fill;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OriginTopic {
     pub name: String,
@@ -27,6 +32,38 @@ pub struct OriginTopic {
     /// Whether the source had the topic before its first record, so that its first copy may miss none.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub was_awaited: bool,
+    /// It is absent until the table's first run, and until the first one after an upgrade.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub senders: Option<TopicSenders>,
+    /// About the record before which the source has stopped.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub question: Option<TopicQuestion>,
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub answers: Vec<GivenAnswer>,
+}
+
+impl OriginTopic {
+    /// Ends the open question, if there is one. An answer that it does not take is not kept.
+    pub fn answer(&mut self, answer: TopicAnswer) {
+        let Some(question) = self.question.take().filter(|it| it.answers().contains(&answer)) else { return };
+        match question.kind {
+            QuestionKind::Rewind => self.resets_at_micros.push(question.version.changed_at_micros),
+            _ => self.answers.push(GivenAnswer { question, answer, fill: None }),
+        }
+    }
+
+    /// Returns whether the open question is a drop that this `FILL` answers.
+    pub fn answer_by_fill(&mut self, column: &str, fill: Fill) -> bool {
+        let is_about_it =
+            |it: &mut TopicQuestion| it.kind == QuestionKind::Drop && it.columns.iter().any(|it| it == column);
+        let Some(question) = self.question.take_if(is_about_it) else { return false };
+        self.answers.push(GivenAnswer {
+            question,
+            answer: TopicAnswer::Renamed,
+            fill: Some((column.to_owned(), fill)),
+        });
+        true
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,7 +81,7 @@ pub struct TopicBackfill {
     pub added_by_micros: Option<i64>,
 }
 
-/// What the schemas of the records have told about a column.
+/// What the schemas of the records have told about a column. Since data version 18, all but `follows_type` is read only at an upgrade.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TopicColumn {
     /// The first record that had it.
@@ -63,23 +100,4 @@ pub struct TopicColumn {
     pub may_lack_values: bool,
     /// Whether its type has held the one that records declared. If not, a user has chosen it, and values are converted to it.
     pub follows_type: bool,
-}
-
-/// Where a change stands in the history of its database.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ChangeVersion {
-    /// Positions can be compared only within one log. It is zero if the record has no position that Silt knows.
-    pub log: u32,
-    /// In PostgreSQL, the end of the commit before its own. In MySQL, its file and its place in that.
-    pub position: u64,
-    /// In PostgreSQL, its own LSN. In MySQL, its row in the event.
-    pub step: u64,
-    /// Its transaction's id or GTID, or zero.
-    pub transaction: u64,
-    /// By the database's clock.
-    pub changed_at_micros: u64,
-    /// By the clock of a worker of Kafka Connect.
-    pub sent_at_micros: u64,
-    /// Whether it is a row that a snapshot has read.
-    pub is_snapshot: bool,
 }

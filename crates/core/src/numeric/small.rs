@@ -74,6 +74,38 @@ pub fn mul((left, left_scale): Small, (right, right_scale): Small) -> Option<Sma
 
 #[inline(always)]
 pub fn div(dividend: Small, divisor: Small) -> Option<Small> {
+    div_narrow(dividend, divisor).or_else(|| div_wide(dividend, divisor))
+}
+
+/// For coefficients of 64 bits that are not zero, such as amounts of money. No branch depends on the size of such numbers, which a processor
+/// could not predict.
+#[inline(always)]
+fn div_narrow((dividend, dividend_scale): Small, (divisor, divisor_scale): Small) -> Option<Small> {
+    let narrow = |coefficient: i128| u64::try_from(coefficient.unsigned_abs()).ok().filter(|&size| size != 0);
+    let (ours, theirs) = (narrow(dividend)?, narrow(divisor)?);
+    // As `first_group`, with the number of digits.
+    let first_group = |size: u64, scale: u16| {
+        let digits = count_digits(size.into()) as i32;
+        let weight = (digits - i32::from(scale) - 1) >> 2;
+        let following = i32::from(scale) + 4 * weight;
+        let power = |exponent: i32| POWERS_OF_TEN[exponent.max(0) as usize] as u64;
+        ((weight, size * power(-following) / power(following)), digits)
+    };
+    let ((our_group, digits), (their_group, _)) =
+        (first_group(ours, dividend_scale), first_group(theirs, divisor_scale));
+    let scale = quotient_scale([our_group, their_group], dividend_scale.max(divisor_scale));
+    let places = usize::try_from(i32::from(scale) + i32::from(divisor_scale) - i32::from(dividend_scale)).ok()?;
+    if digits as usize + places > 38 {
+        return None;
+    }
+    let shifted = u128::from(ours).wrapping_mul(POWERS_OF_TEN[places] as u128);
+    let size = ((shifted + u128::from(theirs / 2)) / u128::from(theirs)) as i128;
+    let sign = (dividend ^ divisor) >> 127;
+    Some(((size ^ sign).wrapping_sub(sign), scale))
+}
+
+#[inline(never)]
+fn div_wide(dividend: Small, divisor: Small) -> Option<Small> {
     let scale = quotient_scale([first_group(dividend), first_group(divisor)], dividend.1.max(divisor.1));
     divide(dividend, divisor, scale, Rounding::Nearest)
 }
@@ -178,4 +210,26 @@ fn divide_small(dividend: i128, places: i32, divisor: i128, rounding: Rounding) 
     }
     let step = rest != 0 && rounding.goes_outwards(is_negative, rest >= divisor - rest);
     quotient.checked_add(step.into()).map(|quotient| if is_negative { -quotient } else { quotient })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn number() -> impl Strategy<Value = Small> {
+        let round = (0..20_usize, -1..2_i128).prop_map(|(exponent, more)| POWERS_OF_TEN[exponent] + more);
+        let any_size = (any::<u64>(), 0..64, any::<bool>())
+            .prop_map(|(bits, shift, is_negative)| i128::from(bits >> shift) * if is_negative { -1 } else { 1 });
+        (prop_oneof![round, any_size, -20..20_i128], prop_oneof![9 => 0..8_u16, 1 => 0..1200_u16])
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+        #[test]
+        fn narrow_numbers_have_the_quotients_of_wide_ones(dividend in number(), divisor in number()) {
+            prop_assert_eq!(div(dividend, divisor), div_wide(dividend, divisor));
+        }
+    }
 }

@@ -10,11 +10,13 @@
 //!
 //! Rights go with the table and not with the name. They follow its [identity](Table::identity), as `rights` says.
 
+mod policies;
 mod rights;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use self::policies::PastPolicies;
 use crate::access::RoleId;
 use crate::catalog::{COPIES_SCHEMA, Catalog, SearchPath, Table, View};
 use crate::names::WrittenName;

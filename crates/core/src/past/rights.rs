@@ -80,7 +80,7 @@ impl Past {
     }
 
     /// Who owned a view then, if it had the same text and read the same relations.
-    fn owner_of_same_definition(&self, name: &RelationName) -> Option<RoleId> {
+    pub(super) fn owner_of_same_definition(&self, name: &RelationName) -> Option<RoleId> {
         let (earlier_name, earlier) = self.earlier_view(name)?;
         let view = self.now.view_named(name)?;
         let meant = |used: &RelationName| match self.table_named(used) {
@@ -162,7 +162,8 @@ impl Past {
         let is_unaltered = |heir: &Table| heir.id == table.id && heir.schema.version == table.schema.version;
         let Some(heir) = heir.filter(|heir| !is_unaltered(heir) && !self.owns(table)) else { return Ok(table.clone()) };
         let mut part = table.clone();
-        for (column, _) in table.columns_in(heir).into_iter().filter(|(_, later)| later.is_none()) {
+        let dropped = table.columns_in(heir).into_iter().filter(|(_, later)| later.is_none()).map(|(it, _)| it);
+        for column in dropped.chain(table.schema.unshown_columns()) {
             if !Arc::make_mut(&mut Arc::make_mut(&mut part).schema).remove_column(column.id) {
                 let name = &table.name;
                 return Err(denied(format!(

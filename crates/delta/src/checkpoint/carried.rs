@@ -309,6 +309,7 @@ fn route(
             return Some((*survey.committed.get(&id)?, Vec::new(), TabletStep::Stage { id, batch }));
         }
         Step::CommitStaged { id, table, void } => return to_all(catalog, table, TabletStep::CommitStaged { id, void }),
+        Step::WriteColumns(batch) => return route(catalog, survey, lsn, Step::Write(batch.into())),
         Step::Write(_) | Step::AbortStaged { .. } => return None,
         Step::Edit(edit) => edit,
     };

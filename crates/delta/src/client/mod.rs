@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, File, Job, JobOutput, Load, Member, MemberState, Table};
+use silt_core::catalog::{Catalog, File, Job, JobOutput, Load, Member, MemberState, Role, Table};
 use silt_core::error::SqlState;
 use silt_core::{ColumnId, Error, ErrorKind, KeyHash, Lsn, Position, Result, TableId, TabletId};
 use silt_host::Host;
@@ -23,9 +23,9 @@ pub use self::changes::{TableChanges, TabletOrigin};
 use self::replicas::Replicas;
 use crate::messages::{
     Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetGrowth, GetJobInput, GetMarkers, GetTail,
-    HasApplied, IsDiskRefusing, Locate, Stats, TabletRequest,
+    HasApplied, IsDiskRefusing, Locate, Peek, Stats, TabletRequest,
 };
-use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
+use crate::{Fetched, JobInput, Location, PeekedRow, TabletStats, TabletView, Want};
 
 const MARKERS_PER_REQUEST: u64 = 1 << 16;
 const DEAD_ROWS_PER_REQUEST: u32 = 1 << 18;
@@ -36,11 +36,17 @@ silt_core::settings! {
     pub struct DeltaClientSettings {
         /// How long one replica has to answer before the next is asked too.
         pub hedge_after: Duration = Duration::from_millis(25),
+        /// How long a look-up by key waits for its table to be applied. It then also asks for its rows from the writes that are
+        /// waiting, as they are after a large commit.
+        pub peek_after: Duration = Duration::from_millis(50),
         /// How long a request is retried while every replica refuses it.
         pub retry_timeout: Duration = Duration::from_secs(3),
         /// How long a replica has to answer. It must cover the time that a replica needs to apply a very large
         /// transaction.
         pub request_timeout: Duration = Duration::from_secs(120),
+        /// How many times a second all query nodes together may ask for the new rows and tombstones that their queries lack. Past
+        /// its share of this, a node makes its queries wait for one call. Zero is no bound.
+        pub max_tail_calls_per_second: u32 = 5000,
     }
 }
 
@@ -52,7 +58,12 @@ pub struct DeltaClient {
 
 impl DeltaClient {
     pub fn new(host: &Host, settings: DeltaClientSettings) -> Self {
-        Self { replicas: Arc::new(Replicas::new(host.clone(), settings)) }
+        Self::in_zone(host, settings, None)
+    }
+
+    /// A client that prefers the replicas in its own zone, since bytes that cross zones are slower and are billed.
+    pub fn in_zone(host: &Host, settings: DeltaClientSettings, zone: Option<String>) -> Self {
+        Self { replicas: Arc::new(Replicas::new(host.clone(), settings, zone)) }
     }
 
     /// Each tablet of the table, in the order of their hash ranges, with bounds on the `bounded` columns. The catalog
@@ -103,6 +114,13 @@ impl DeltaClient {
         self.replicas.ask(catalog, at, false, &questions).await.into_iter().map(|answer| answer.ok()?).collect()
     }
 
+    /// How far apart one query node's calls for tails should be on average, so that all of them together keep to their budget.
+    pub fn tail_call_interval(&self, catalog: &Catalog) -> Duration {
+        let readers = catalog.members_with(Role::Query).filter(|member| member.state != MemberState::Down).count();
+        let budget = self.replicas.settings.max_tail_calls_per_second;
+        Duration::from_secs(readers as u64).checked_div(budget).unwrap_or_default()
+    }
+
     /// The row of each key that is live at `at`. The catalog must be that of `at`.
     pub async fn locate(
         &self,
@@ -112,6 +130,22 @@ impl DeltaClient {
         at: Lsn,
     ) -> Result<Vec<Option<Location>>> {
         self.ask_by_key(catalog, table, keys, at, |keys| Locate { keys }).await
+    }
+
+    /// The same rows, without a wait for the tablets to apply `at`. It costs a search of what they have yet to apply, and may
+    /// be refused where [`Self::locate`] would answer. The table and the catalog must be those of `at`.
+    pub async fn peek(
+        &self,
+        catalog: &Catalog,
+        table: &Table,
+        keys: &[Bytes],
+        at: Lsn,
+    ) -> Result<Vec<Option<PeekedRow>>> {
+        self.ask_by_key(catalog, table.id, keys, at, |keys| Peek { schema: table.schema.version, keys }).await
+    }
+
+    pub fn peek_after(&self) -> Duration {
+        self.replicas.settings.peek_after
     }
 
     /// For a table with a `version_column`: the version of each key that is deleted, at `at` or a little later.
@@ -126,13 +160,13 @@ impl DeltaClient {
     }
 
     /// Asks each tablet about its own keys. The answers are in the order of `keys`.
-    async fn ask_by_key<T: Copy, Q: TabletRequest<Answer = Vec<Option<T>>>>(
+    async fn ask_by_key<T: Clone, Q: TabletRequest<Answer = Vec<Option<T>>>>(
         &self,
         catalog: &Catalog,
         table: TableId,
         keys: &[Bytes],
         at: Lsn,
-        about: fn(Vec<Bytes>) -> Q,
+        about: impl Fn(Vec<Bytes>) -> Q,
     ) -> Result<Vec<Option<T>>> {
         let table = table_in(catalog, table)?;
         let mut by_tablet = BTreeMap::<_, Vec<usize>>::new();

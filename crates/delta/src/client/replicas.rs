@@ -1,8 +1,9 @@
 //! Chooses which replica to ask, and when to ask the next one too.
 //!
-//! Calls go to the replicas in round-robin order. A small request is simply hedged. A big one is not, because it is
-//! normally slow and asking twice would double the bytes sent. Instead the replica is asked, on the quick lane, whether
-//! it is alive and has reached the LSN, and the request goes to the next replica only if it does not confirm that.
+//! Calls go to a replica in the caller's own zone, and otherwise to each in turn: a scan's by snapshot, the rest by call.
+//! A small request is simply hedged. A big one is not, because it is normally slow and asking twice would double the bytes sent.
+//! Instead the replica is asked, on the quick lane, whether it is alive and has reached the LSN, and the request goes to the
+//! next replica only if it does not confirm that.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -36,14 +37,15 @@ const LONG_RUNNING_TIMEOUT: Duration = Duration::from_secs(3600);
 pub(crate) struct Replicas {
     pub host: Host,
     pub settings: DeltaClientSettings,
+    zone: Option<String>,
     round_robin: AtomicUsize,
     avoided_until: Mutex<BTreeMap<NodeName, Instant>>,
 }
 
 impl Replicas {
-    pub fn new(host: Host, settings: DeltaClientSettings) -> Self {
+    pub fn new(host: Host, settings: DeltaClientSettings, zone: Option<String>) -> Self {
         let round_robin = AtomicUsize::new(host.random.next_u64() as u16 as usize);
-        Self { host, settings, round_robin, avoided_until: Mutex::default() }
+        Self { host, settings, zone, round_robin, avoided_until: Mutex::default() }
     }
 
     /// Puts each question to its tablet's replicas until one answers, with one request for each set of replicas.
@@ -61,21 +63,30 @@ impl Replicas {
         let asks = groups.into_iter().map(|(names, indexes)| async move {
             let request =
                 Ask { at, may_replay, questions: indexes.iter().map(|&index| questions[index].clone()).collect() };
-            let answers = self.ask_until_heard(&self.in_order(catalog, &names), &request).await;
+            let answers = self.ask_until_heard(&self.in_order(catalog, &names, self.turn::<Q>(at)), &request).await;
             indexes.into_iter().zip(answers)
         });
         let answers = join_all(asks.collect_vec()).await.into_iter().flatten();
         answers.sorted_by_key(|(index, _)| *index).map(|(_, answer)| answer).collect()
     }
 
+    /// Which replica's turn it is. Writes are deferred until a reader needs them, so the replica that has listed a snapshot's
+    /// parts can send their tails at once, while another would first have to read the log and apply it.
+    fn turn<Q: TabletRequest>(&self, at: Lsn) -> usize {
+        if Q::IS_FOR_SCANS { at.0 as usize } else { self.round_robin.fetch_add(1, Ordering::Relaxed) }
+    }
+
     /// Those likeliest to answer come first.
-    pub fn in_order<'a>(&self, catalog: &'a Catalog, names: &[&NodeName]) -> Vec<&'a Member> {
+    fn in_order<'a>(&self, catalog: &'a Catalog, names: &[&NodeName], turn: usize) -> Vec<&'a Member> {
         let mut members = names.iter().filter_map(|name| Some(&**catalog.members.get(*name)?)).collect_vec();
-        let round_robin = self.round_robin.fetch_add(1, Ordering::Relaxed) % members.len().max(1);
-        members.rotate_left(round_robin);
+        let first = turn % members.len().max(1);
+        members.rotate_left(first);
         let (mut avoided, now) = (self.avoided_until.lock(), Instant::now());
         avoided.retain(|_, until| *until > now);
-        members.sort_by_key(|member| (avoided.contains_key(&member.name), member.state != MemberState::Up));
+        members.sort_by_key(|member| {
+            let is_afar = self.zone.is_some() && member.zone != self.zone;
+            (avoided.contains_key(&member.name), member.state != MemberState::Up, is_afar)
+        });
         members
     }
 

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silt_core::catalog::{self, Catalog, Checkpoint, Edit, Job, Load};
+use silt_core::change::Batch;
 use silt_core::envelope::encoded_bytes;
+use silt_core::row_columns::ColumnBatch;
 use silt_core::{HashRange, JobId, Lsn, Result, TableId, TabletId, UnixMillis};
 use silt_log::{Record, StagingId, Step};
 use tokio::sync::OwnedSemaphorePermit;
@@ -156,6 +158,7 @@ impl Dispatcher {
         let steps = records.iter().flat_map(|record| &record.steps);
         let size_bytes = |step: &Step| match step {
             Step::Write(batch) => batch.size_bytes(),
+            Step::WriteColumns(batch) => batch.size_bytes,
             Step::Edit(edit) => encoded_bytes(edit).max(64) as usize,
             _ => 64,
         };
@@ -186,18 +189,8 @@ impl Dispatcher {
 
     async fn step(&mut self, dispatch: &mut Dispatch, step: Step) {
         match step {
-            Step::Write(batch) => {
-                // Most batches are a row or two, which concern few of the table's tablets.
-                let table = &self.catalog.tables[&batch.table];
-                let is_few = batch.len() < table.tablets.len();
-                let write = Arc::new((batch, BatchContext::new(dispatch.is_bounded)));
-                let changes_per_tablet = write.0.len().div_ceil(table.tablets.len());
-                for (id, mailbox) in table.tablets.values().filter_map(|id| self.mailboxes.get_key_value(id)) {
-                    if !is_few || write.0.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
-                        dispatch.give(mailbox, Event::Write(write.clone(), changes_per_tablet));
-                    }
-                }
-            }
+            Step::Write(batch) => self.write(dispatch, batch.into()),
+            Step::WriteColumns(batch) => self.write(dispatch, batch),
             Step::Stage { id, batch } => {
                 let batch = self.node.staging.keep(&self.node.host.cores, batch).await;
                 self.staged.entry(id).or_default().push(batch);
@@ -212,6 +205,23 @@ impl Dispatcher {
             }
             Step::AbortStaged { id } => drop(self.staged.remove(&id)),
             Step::Edit(edit) => self.edit(dispatch, &edit),
+        }
+    }
+
+    fn write(&self, dispatch: &mut Dispatch, mut batch: ColumnBatch) {
+        let table = &self.catalog.tables[&batch.outline.table];
+        // The writer's catalog decided how its rows were divided, and the log has not checked that.
+        if batch.columns.as_ref().is_some_and(|columns| !columns.fit(&table.schema)) {
+            batch = Batch::from(batch).into();
+        }
+        let write = Arc::new(BatchContext::of(batch, dispatch.is_bounded));
+        // Most batches are a row or two, which concern few of the table's tablets.
+        let is_few = write.0.len() < table.tablets.len();
+        let changes_per_tablet = write.0.len().div_ceil(table.tablets.len());
+        for (id, mailbox) in table.tablets.values().filter_map(|id| self.mailboxes.get_key_value(id)) {
+            if !is_few || write.0.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
+                dispatch.give(mailbox, Event::Write(write.clone(), changes_per_tablet));
+            }
         }
     }
 

@@ -27,6 +27,7 @@ use silt_store::Store;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::cold_reads::ColdReads;
 use super::reindex::reindex;
 use crate::DeltaSettings;
 use crate::settings::RETRY_INTERVAL;
@@ -57,6 +58,7 @@ struct IndexContext {
     /// How many of those permits a large index takes, so that a small node has fewer large reads in memory.
     permits_if_large: u32,
     room: Arc<PageBudget>,
+    cold_reads: Arc<ColdReads>,
     /// By the serial number of an [`OnDisk`]. A name would not do, because a damaged file is replaced under its name.
     open_files: Cache<u64, Arc<dyn disk::DiskFile>>,
     next_serial: AtomicU64,
@@ -132,7 +134,7 @@ impl Download {
 }
 
 impl Indexes {
-    pub fn new(host: &Host, store: Store, settings: &DeltaSettings) -> Self {
+    pub fn new(host: &Host, store: Store, settings: &DeltaSettings, cold_reads: Arc<ColdReads>) -> Self {
         let shared = IndexContext {
             host: host.clone(),
             store,
@@ -141,6 +143,7 @@ impl Indexes {
             permits_if_large: (4 * READ_BYTES * DOWNLOADS_AT_ONCE as u64 / settings.index_cache_bytes.max(1))
                 .clamp(1, 16) as u32,
             room: PageBudget::new(settings.index_cache_bytes),
+            cold_reads,
             open_files: Cache::new(settings.max_open_indexes),
             next_serial: AtomicU64::new(0),
             received_bytes: Arc::default(),
@@ -457,6 +460,16 @@ impl Source for OnDisk {
         self.file()?.read_at(bytes.start, (bytes.end - bytes.start) as usize).map(Bytes::from).map_err(Error::corrupt)
     }
 
+    fn is_cold(&self) -> bool {
+        self.shared.cold_reads.are_likely()
+    }
+
+    fn will_read(&self, bytes: Range<u64>) {
+        if let Ok(file) = self.file() {
+            file.will_read(bytes);
+        }
+    }
+
     fn note_damage(&self) {
         self.damaged.store(true, Ordering::Relaxed);
     }
@@ -476,7 +489,8 @@ mod tests {
         let world = World::new(0);
         let disk = world.disk();
         let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
-        let indexes = Indexes::new(&world.host("delta-1", &disk), store.clone(), &DeltaSettings::default());
+        let indexes =
+            Indexes::new(&world.host("delta-1", &disk), store.clone(), &DeltaSettings::default(), Arc::default());
         disk.fail_writes(true);
         let mut downloads = Vec::new();
         for number in 0..2 * DOWNLOADS_AT_ONCE {
@@ -508,7 +522,7 @@ mod tests {
             writer.finish("x".into())
         });
         assert_eq!(ours.len(), theirs.len());
-        let indexes = Indexes::new(&host, store.clone(), &DeltaSettings::default());
+        let indexes = Indexes::new(&host, store.clone(), &DeltaSettings::default(), Arc::default());
         store.put(&index.object, theirs.clone()).await.unwrap();
         assert!(indexes.want(&index).finished().await.is_err_and(|error| error.kind == ErrorKind::Corrupt));
 

@@ -9,14 +9,15 @@
 //! At most one worker runs a mailbox at a time, and it applies the events in log order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, RwLock};
-use silt_core::catalog::{File, Job, Tablet};
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard};
+use silt_core::catalog::{File, FoldScope, Job, Tablet};
 use silt_core::change::Batch;
 use silt_core::{Error, ErrorKind, HashRange, JobId, Lsn, Result, Schema, TableId, TabletId, UnixMillis};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -32,6 +33,8 @@ use crate::tablet::{BatchContext, DeltaTablet, TabletUsage, Write};
 const QUANTUM_BYTES: usize = 1 << 20;
 /// A mailbox is scheduled once it has this many changes. Applying fewer delays a reader by well under a millisecond.
 const MIN_BATCH_CHANGES: usize = 512;
+/// A write keeps readers out for about this long at a time, or for as long as they have kept it waiting.
+const TURN: Duration = Duration::from_micros(200);
 const LONG_HOLD: Duration = Duration::from_millis(1);
 
 pub struct QueuedEvent {
@@ -72,15 +75,6 @@ pub enum Event {
 }
 
 impl Event {
-    fn name(&self) -> &'static str {
-        match self {
-            Self::Write(..) | Self::WriteStaged(_) => "write",
-            Self::BeginJob(_) => "begin",
-            Self::Swap { .. } => "swap",
-            _ => "other",
-        }
-    }
-
     fn lacks_an_object(&self) -> bool {
         if matches!(self, Self::Load { dead, .. } if dead.outcome().is_some_and(Result::is_err)) {
             return true;
@@ -92,7 +86,7 @@ impl Event {
     /// Roughly how much work it is.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Write(write, _) => write.0.size_bytes(),
+            Self::Write(write, _) => write.0.size_bytes() + write.1.column_bytes,
             Self::WriteStaged(write) => write.0.size_bytes(),
             Self::BeginJob(_) | Self::Swap { .. } | Self::FinishSplit { .. } => QUANTUM_BYTES,
             _ => 64,
@@ -125,8 +119,11 @@ pub struct Mailbox {
 struct MailboxState {
     queue: VecDeque<QueuedEvent>,
     queued_bytes: usize,
-    /// The first LSN of the work that a worker has taken off the queue.
+    /// The work that a worker has taken off the queue, and its first LSN.
+    in_hand: Option<Arc<Vec<QueuedEvent>>>,
     applying: Option<Lsn>,
+    /// How many events came before those.
+    finished: u64,
     /// Whether a worker is running the mailbox or is going to. Whoever sets this must hand the mailbox to the workers.
     scheduled: bool,
     /// Whether the mailbox is in the workers' list of those with deferred writes.
@@ -172,6 +169,8 @@ impl Mailbox {
         let state = MailboxState {
             queue: VecDeque::new(),
             queued_bytes: 0,
+            in_hand: None,
+            finished: 0,
             applying: tablet.is_none().then_some(Lsn::ZERO),
             scheduled: tablet.is_none(),
             listed: false,
@@ -262,20 +261,24 @@ impl Mailbox {
     /// Applies queued events for one quantum, and returns their size too.
     pub fn run(&self) -> (Stop, usize) {
         let mut spent_bytes = 0;
-        let mut works = Vec::new();
+        // The last events are freed here, and not under the lock.
+        let mut last_works = None;
         let stop = loop {
-            if let Some(stop) = self.dequeue(&mut spent_bytes, &mut works) {
-                break stop;
+            let works = match self.dequeue(&mut spent_bytes) {
+                ControlFlow::Continue(works) => works,
+                ControlFlow::Break(stop) => break stop,
+            };
+            // A reader that waits for the last events need not wait for these too.
+            if last_works.replace(works.clone()).is_some() {
+                self.progress.notify_waiters();
             }
-            let outcome = timed(works[0].event.name(), || self.apply(&works));
-            let work = works.swap_remove(0);
-            works.clear();
-            if let Err(error) = outcome {
+            let work = &works[0];
+            if let Err(error) = self.apply(&works) {
                 let error = if work.event.lacks_an_object() { error } else { Error::internal(error) };
                 work.abandon(&error);
                 self.fail(error.context(format_args!("applying the log from LSN {}", work.lsn)));
-            } else if let Event::FinishSplit { children } = work.event {
-                break Stop::Split(children);
+            } else if let Event::FinishSplit { children } = &work.event {
+                break Stop::Split(children.clone());
             }
         };
         self.progress.notify_waiters();
@@ -286,10 +289,12 @@ impl Mailbox {
         self.state.lock().queued_bytes as u64
     }
 
-    /// Moves into `works` as many writes as the quantum allows, or one event of another kind. If there is nothing to
-    /// apply now, it returns the reason.
-    fn dequeue(&self, spent: &mut usize, works: &mut Vec<QueuedEvent>) -> Option<Stop> {
+    /// Takes as many writes as the quantum allows, or one event of another kind. If there is nothing to apply now, it returns
+    /// the reason.
+    fn dequeue(&self, spent: &mut usize) -> ControlFlow<Stop, Arc<Vec<QueuedEvent>>> {
         let mut state = self.state.lock();
+        let done = state.in_hand.take().map_or(0, |works| works.len() as u64);
+        state.finished += done;
         if let Some(done) = state.applying.take() {
             self.mark_dirty_locked(&mut state);
             // It may have been told of a horizon that it had yet to reach.
@@ -298,22 +303,23 @@ impl Mailbox {
         let Some(next) = state.queue.front() else {
             state.scheduled = false;
             state.deferred_changes = 0;
-            return Some(Stop::Idle);
+            return ControlFlow::Break(Stop::Idle);
         };
         if let Event::Swap { indexes, .. } | Event::Load { indexes, .. } = &next.event
             && let Some(missing) = indexes.iter().find(|index| index.outcome().is_none())
         {
             let missing = missing.clone();
-            return Some(Stop::AwaitDownload(async move { drop(missing.finished().await) }.boxed()));
+            return ControlFlow::Break(Stop::AwaitDownload(async move { drop(missing.finished().await) }.boxed()));
         } else if let Event::Load { dead, .. } = &next.event
             && dead.outcome().is_none()
         {
             let missing = dead.clone();
-            return Some(Stop::AwaitDownload(async move { missing.finished().await }.boxed()));
+            return ControlFlow::Break(Stop::AwaitDownload(async move { missing.finished().await }.boxed()));
         } else if *spent >= QUANTUM_BYTES {
-            return Some(Stop::Yield);
+            return ControlFlow::Break(Stop::Yield);
         }
         state.applying = Some(next.lsn);
+        let mut works = Vec::<QueuedEvent>::new();
         let is_write = |work: &QueuedEvent| matches!(work.event, Event::Write(..));
         while let Some(work) = state.queue.pop_front_if(|next| {
             works.last().is_none_or(|last| is_write(last) && is_write(next) && *spent < QUANTUM_BYTES)
@@ -325,29 +331,34 @@ impl Mailbox {
             }
             works.push(work);
         }
-        None
+        ControlFlow::Continue(state.in_hand.insert(Arc::new(works)).clone())
     }
 
     fn apply(&self, works: &[QueuedEvent]) -> Result<()> {
         let QueuedEvent { lsn, at, ref event, .. } = works[0];
         let always = |change: &dyn Fn(&mut DeltaTablet)| {
-            self.tablet.write().as_mut().map(change).ok_or_else(|| self.being_rebuilt())
+            timed("other", || self.tablet.write().as_mut().map(change).ok_or_else(|| self.being_rebuilt()))
         };
         match event {
-            Event::Write(..) => {
-                let writes = Vec::from_iter(works.iter().filter_map(QueuedEvent::as_write));
-                self.lock_for(|tablet| tablet.write(&writes, &*self.memory))
-            }
+            Event::Write(..) => self.write(&Vec::from_iter(works.iter().filter_map(QueuedEvent::as_write))),
             Event::WriteStaged(write) => {
                 let (batch, shared) = (&write.0.load()?, &write.1);
-                self.lock_for(|tablet| tablet.write(&[Write { lsn, at, batch, shared }], &*self.memory))
+                self.write(&[Write { lsn, at, batch, shared }])
             }
             Event::Alter(schema) => always(&|tablet| tablet.alter(schema.clone())),
-            Event::BeginJob(job) => always(&|tablet| tablet.begin_job(job)),
+            Event::BeginJob(job) => {
+                let will_seal = job.folds_delta && job.scope == FoldScope::All;
+                let finish = |tablet: &DeltaTablet| Ok(if will_seal { tablet.finish_runs() } else { Vec::new() });
+                self.turn("begin", finish, |tablet, runs, _| {
+                    tablet.end_runs_as(runs);
+                    tablet.begin_job(job);
+                    Ok(())
+                })
+            }
             Event::AbortJob(job) => always(&|tablet| tablet.abort_job(*job)),
             Event::Swap { job, indexes } => {
                 let indexes = indexes.iter().filter_map(|index| index.outcome()).collect::<Result<_>>()?;
-                self.lock_for(|tablet| tablet.swap(lsn, job, indexes))
+                timed("swap", || self.lock_for(|tablet| tablet.swap(lsn, job, indexes)))
             }
             Event::Load { files, indexes, dead } => {
                 let indexes = indexes.iter().filter_map(|index| index.outcome()).collect::<Result<Vec<_>>>()?;
@@ -357,7 +368,7 @@ impl Mailbox {
             Event::BeginSplit(split_ranges) => always(&|tablet| tablet.begin_split(split_ranges)),
             Event::FinishSplit { children } => {
                 let ids = Vec::from_iter(children.iter().map(|child| child.id));
-                let tablets = self.lock_for(|tablet| tablet.finish_split(lsn, &ids))?;
+                let tablets = timed("other", || self.lock_for(|tablet| tablet.finish_split(lsn, &ids)))?;
                 for (child, tablet) in children.iter().zip(tablets) {
                     *child.tablet.write() = Some(tablet);
                     let mut state = child.state.lock();
@@ -370,6 +381,39 @@ impl Mailbox {
             Event::Retire => always(&|tablet| tablet.retire(lsn)),
             Event::Depart => always(&|tablet| tablet.depart(lsn)),
         }
+    }
+
+    fn write(&self, writes: &[Write<'_>]) -> Result<()> {
+        let mut applying =
+            self.tablet.upgradable_read().as_ref().ok_or_else(|| self.being_rebuilt())?.begin_applying(writes)?;
+        while !applying.is_done() {
+            let applying = &mut applying;
+            let prepare = move |tablet: &DeltaTablet| tablet.prepare_turn(applying).map(|()| applying);
+            self.turn("write", prepare, |tablet, applying, until| {
+                tablet.take_turn(applying, &*self.memory, || Instant::now() < until)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Prepares a change while readers go on, and then makes it as [`Self::lock_for`] does. `change` is told when it should end.
+    fn turn<T>(
+        &self,
+        what: &'static str,
+        prepare: impl FnOnce(&DeltaTablet) -> Result<T>,
+        change: impl FnOnce(&mut DeltaTablet, T, Instant) -> Result<()>,
+    ) -> Result<()> {
+        // With a plain read lock, upkeep could queue for the tablet meanwhile, and readers would queue behind that.
+        let shared = self.tablet.upgradable_read();
+        let (prepared, asked) = (prepare(shared.as_ref().ok_or_else(|| self.being_rebuilt())?), Instant::now());
+        let (mut tablet, now) = (RwLockUpgradableReadGuard::upgrade(shared), Instant::now());
+        let until = now + TURN.max(now - asked);
+        let outcome = prepared.and_then(|it| timed(what, || change(tablet.as_mut().expect("it was there"), it, until)));
+        if outcome.is_err() {
+            *tablet = None;
+        }
+        RwLockWriteGuard::unlock_fair(tablet);
+        outcome
     }
 
     /// Changes the tablet under its lock. A change that fails may be half done, so the tablet is then dropped before
@@ -457,10 +501,26 @@ impl Mailbox {
 
     /// The first LSN that it has been given but has not wholly applied.
     pub fn pending(&self) -> Result<Option<Lsn>> {
+        let state = self.sound_state()?;
+        Ok(state.applying.or_else(|| Some(state.queue.front()?.lsn)))
+    }
+
+    /// Its events up to `at` that it has not wholly applied, and the number of the first. Events are numbered in order.
+    pub fn unfinished(&self, at: Lsn) -> Result<(u64, Vec<Event>)> {
+        let state = self.sound_state()?;
+        let works = state.in_hand.iter().flat_map(|works| works.iter()).chain(&state.queue);
+        Ok((state.finished, works.take_while(|work| work.lsn <= at).map(|work| work.event.clone()).collect()))
+    }
+
+    pub fn first_unfinished(&self) -> Result<u64> {
+        Ok(self.sound_state()?.finished)
+    }
+
+    fn sound_state(&self) -> Result<MutexGuard<'_, MailboxState>> {
         let state = self.state.lock();
         match &state.failed {
             Some(error) => Err(Error::retry(format!("{}: {error}", self.being_rebuilt()))),
-            None => Ok(state.applying.or_else(|| Some(state.queue.front()?.lsn))),
+            None => Ok(state),
         }
     }
 

@@ -13,14 +13,17 @@ mod accounts;
 mod backlogs;
 mod bitmaps;
 mod catch_up;
+mod cold_reads;
 mod damage;
 mod departures;
 mod disk_room;
 mod dispatcher;
 mod health;
+mod index_merges;
 mod indexes;
 mod mailbox;
 mod pack_writer;
+mod peeks;
 mod progress;
 mod rehydrations;
 mod reindex;
@@ -51,10 +54,13 @@ use silt_host::{Host, watch};
 use silt_log::{DeltaReport, Feed, FilteredFeed, LogClient, Report};
 use silt_part::Vector;
 use silt_store::Store;
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::departures::Departures;
 use self::disk_room::IndexWaiter;
 use self::health::DeltaHealth;
+use self::index_merges::IndexMerges;
 use self::indexes::Indexes;
 use self::mailbox::{DirtySet, Mailbox, Purpose};
 use self::progress::ReadProgress;
@@ -145,17 +151,23 @@ impl DeltaNode {
         let running = async move {
             let scratch = node.scratch.clone();
             node.host.cores.foreground(move || scratch.remove_leftovers()).await;
+            // The loops below grow with the tablets and their files, and must not make the node seem down.
+            let log = Arc::new(log);
+            let (reporter, feed) = (node.clone(), log.clone());
+            let reporting = tokio::spawn(async move { feed.keep_reporting(|| reporter.report(&member)).await });
+            let log = &*log;
             tokio::select! {
                 biased;
-                never = log.keep_reporting(|| node.report(&member)) => never,
-                never = health::run(&node, &log) => never,
-                never = node.workers.run(&node.host.cores, |it| node.check_worth_waiting(&log, &IndexWaiter::applying(it))) => never,
-                never = rehydrations::run(&node, &log) => never,
-                never = departures::run(&node, &log) => never,
-                never = catch_up::find_end(&node, &log) => never,
+                Err(failure) = AbortOnDropHandle::new(reporting) => panic!("heartbeats have stopped: {failure}"),
+                never = health::run(&node, log) => never,
+                never = node.workers.run(&node.host.cores, |it| node.check_worth_waiting(log, &IndexWaiter::applying(it))) => never,
+                never = rehydrations::run(&node, log) => never,
+                never = departures::run(&node, log) => never,
+                never = catch_up::find_end(&node, log) => never,
                 never = upkeep::run(&node) => never,
+                never = index_merges::run(&node, log) => never,
                 never = store_link::watch(&node) => never,
-                never = catch_up::follow_for_ever(&node, &log) => never,
+                never = catch_up::follow_for_ever(&node, log) => never,
             }
         };
         (handle, running)
@@ -214,6 +226,7 @@ pub(crate) struct DeltaState {
     pub epoch: Epoch,
     pub settings: DeltaSettings,
     pub indexes: Indexes,
+    index_merges: IndexMerges,
     /// The catalog before the log's first entry.
     genesis: Catalog,
     name: NodeName,
@@ -223,6 +236,7 @@ pub(crate) struct DeltaState {
     rehydrations: Rehydrations,
     departures: Departures,
     replies: ReplyMemory,
+    peeks: Arc<Semaphore>,
     workers: Arc<Workers>,
     served: watch::Sender<Served>,
     /// The highest LSN that anyone has waited for.
@@ -307,13 +321,15 @@ impl DeltaState {
         };
         Self {
             host: host.clone(),
-            indexes: Indexes::new(host, store.clone(), &settings),
+            indexes: Indexes::new(host, store.clone(), &settings, scratch.cold_reads.clone()),
+            index_merges: IndexMerges::default(),
             resident_chunks: Arc::new(ResidentChunks::new(scratch.clone(), settings.chunk_memory_bytes)),
             staging: StagedBatches::new(scratch.clone(), settings.staged_memory_bytes),
             workers: Arc::new(Workers::new(settings.queue_bytes)),
             rehydrations: Rehydrations::default(),
             departures: Departures::default(),
             replies: ReplyMemory::new(&settings),
+            peeks: Arc::new(Semaphore::new(peeks::MAX_CONCURRENT_PEEKS)),
             served: watch::Sender::new(Served::NOTHING),
             awaited: watch::Sender::new(Lsn::ZERO),
             dirty: Arc::default(),
@@ -381,14 +397,7 @@ impl DeltaState {
     /// Waits until these tablets have applied `at`.
     pub async fn reach(&self, at: Lsn, tablets: Vec<TabletId>) -> Result<Vec<Result<Arc<Mailbox>>>> {
         let reaching = async {
-            let absent = |id| Error::retry(format!("{} does not hold tablet {id}", self.name));
-            let find = |served: &Served| {
-                Vec::from_iter(tablets.iter().map(|id| match served.damaged.get(id) {
-                    Some(error) => Err(error.clone()),
-                    None => served.mailboxes.get(id).cloned().ok_or_else(|| absent(id)),
-                }))
-            };
-            let mut mailboxes = self.once_through(at, find).await;
+            let mut mailboxes = self.mailboxes_through(at, &tablets).await;
             self.workers.prioritize(mailboxes.iter().flatten(), at);
             for entry in &mut mailboxes {
                 if let Ok(mailbox) = entry
@@ -409,6 +418,18 @@ impl DeltaState {
             () = self.until_hopeless() => ", because its disk has failed",
         };
         Err(Error::retry(format!("{} has yet to apply LSN {at}{why}", self.name)))
+    }
+
+    /// Waits until these tablets have been given all their events up to `at`.
+    async fn mailboxes_through(&self, at: Lsn, tablets: &[TabletId]) -> Vec<Result<Arc<Mailbox>>> {
+        let absent = |id| Error::retry(format!("{} does not hold tablet {id}", self.name));
+        let find = |served: &Served| {
+            Vec::from_iter(tablets.iter().map(|id| match served.damaged.get(id) {
+                Some(error) => Err(error.clone()),
+                None => served.mailboxes.get(id).cloned().ok_or_else(|| absent(id)),
+            }))
+        };
+        self.once_through(at, find).await
     }
 
     /// Lets readers wait for the rebuild again.

@@ -14,7 +14,7 @@ use silt_core::{Error, Extent, Lsn, ObjectName, Result, TabletId};
 use silt_store::Store;
 
 use super::{DeltaState, Mailbox, damage};
-use crate::checkpoint::pack::{FORMAT, Pack, SpanContents};
+use crate::checkpoint::pack::{self, Pack};
 use crate::checkpoint::spans::{self, PackSpan};
 use crate::checkpoint::{Manifest, StoredTablet};
 use crate::messages::Ask;
@@ -158,7 +158,7 @@ fn fill(checkpoint_lsn: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -
     while let Some(next) = planned.pop_front_if(|next| next.busy == busy && end <= pack_bytes) {
         let excerpt = next.mailbox.read(|tablet| tablet.excerpt(checkpoint_lsn, next.stream, next.items.clone()))?;
         let items = next.mailbox.check_disk(excerpt.load())?;
-        let bytes = FORMAT.encode::<SpanContents>(&(next.stream, next.items.clone(), items));
+        let bytes = pack::encode(&(next.stream, next.items.clone(), items))?;
         let start = end;
         end += bytes.len() as u64;
         encoded.push(bytes);

@@ -11,7 +11,7 @@ use silt_host::rpc::Routes;
 use tokio::time::Instant;
 
 use super::replies::RoomToSend;
-use super::{DeltaState, Mailbox, damage, pack_writer};
+use super::{DeltaState, Mailbox, damage, pack_writer, peeks};
 use crate::Want;
 use crate::checkpoint::StoredTablet;
 use crate::checkpoint::pack::Pack;
@@ -40,6 +40,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<GetDeadRows>);
     routes.on(node, answer::<Stats>);
     routes.on(node, answer::<GetChanges>);
+    routes.on(node, peeks::answer);
     routes.on(node, reached);
     routes.on(node, |node, request: AwaitIndexes| async move {
         tokio::select! {

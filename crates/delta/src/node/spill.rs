@@ -10,7 +10,8 @@ use silt_core::{Error, Result};
 use silt_host::{ByteBudget, Disk, Host, Reservation};
 use silt_part::Vector;
 
-use crate::tablet::{ChunkMemory, PageFile, SpilledColumns, VECTOR_OVERHEAD_BYTES};
+use super::cold_reads::ColdReads;
+use crate::tablet::{ChunkMemory, LevelFile, PageFile, SpilledColumns, VECTOR_OVERHEAD_BYTES};
 
 const PREFIX: &str = "spill-";
 const OFFSET_BYTES: usize = 8;
@@ -20,6 +21,7 @@ const TYPICAL_COLUMN_BYTES: u64 = 1 << 20;
 /// Every call blocks.
 pub struct Scratch {
     disk: Arc<dyn Disk>,
+    pub cold_reads: Arc<ColdReads>,
     next_id: AtomicU64,
     stored: ByteBudget,
     /// Columns that were read back, by file and number. A partial update of a spilled row needs all of its chunk's.
@@ -41,6 +43,7 @@ impl Scratch {
             Cache::with_weighter((cache_bytes / TYPICAL_COLUMN_BYTES).max(1) as usize, cache_bytes, VectorBytes);
         Self {
             disk: host.disk.clone(),
+            cold_reads: Arc::default(),
             next_id: AtomicU64::new(host.random.next_u64() >> 1),
             stored: ByteBudget::default(),
             columns,
@@ -78,6 +81,10 @@ impl Scratch {
 
     pub fn page_file(self: &Arc<Self>) -> Result<Arc<dyn PageFile>> {
         Ok(Arc::new(self.write(&[])?))
+    }
+
+    pub fn level_file(self: &Arc<Self>) -> Result<Box<dyn LevelFile>> {
+        Ok(Box::new(self.write(&[])?))
     }
 
     fn remove(&self, name: &str) {
@@ -146,9 +153,12 @@ impl SpillFile {
     }
 
     fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
-        let lost = |why: &dyn std::fmt::Display| Error::corrupt(format!("{}: {why}", self.name()));
-        let file = self.scratch.disk.open(&self.name()).map_err(|error| lost(&error))?.ok_or_else(|| lost(&"gone"))?;
-        file.read_at(bytes.start, (bytes.end - bytes.start) as usize).map_err(|error| lost(&error))
+        Ok(self.read_each(&[bytes])?.remove(0))
+    }
+
+    fn spill_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let gone = || Error::corrupt(format!("{} is gone", self.name()));
+        Ok(self.scratch.disk.open(&self.name())?.ok_or_else(gone)?.spill_at(offset, bytes)?)
     }
 
     fn name(&self) -> String {
@@ -163,8 +173,30 @@ impl PageFile for SpillFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        let gone = || Error::corrupt(format!("{} is gone", self.name()));
-        Ok(self.scratch.disk.open(&self.name())?.ok_or_else(gone)?.spill_at(offset, bytes)?)
+        self.spill_at(offset, bytes)
+    }
+}
+
+impl LevelFile for SpillFile {
+    fn serial(&self) -> u64 {
+        self.id
+    }
+
+    fn append(&self, bytes: &[u8]) -> Result<()> {
+        self.spill_at(self.stored.bytes(), bytes)?;
+        self.stored.grow(bytes.len() as u64);
+        metrics::counter!("silt_delta_merged_index_written_bytes_total").increment(bytes.len() as u64);
+        Ok(())
+    }
+
+    fn read_each(&self, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>> {
+        let lost = |why: &dyn std::fmt::Display| Error::corrupt(format!("{}: {why}", self.name()));
+        let file = self.scratch.disk.open(&self.name()).map_err(|error| lost(&error))?.ok_or_else(|| lost(&"gone"))?;
+        if ranges.len() > 1 && self.scratch.cold_reads.are_likely() {
+            ranges.iter().for_each(|bytes| file.will_read(bytes.clone()));
+        }
+        let read = |bytes: &Range<u64>| file.read_at(bytes.start, (bytes.end - bytes.start) as usize);
+        ranges.iter().map(|bytes| read(bytes).map_err(|error| lost(&error))).collect()
     }
 }
 
@@ -219,6 +251,7 @@ mod tests {
         folder.close().unwrap();
         let scratch = Scratch {
             disk,
+            cold_reads: Arc::default(),
             next_id: AtomicU64::new(0),
             stored: ByteBudget::default(),
             columns: Cache::with_weighter(1, 1, VectorBytes),

@@ -32,6 +32,7 @@ pub async fn run(node: &Arc<DeltaState>) -> Infallible {
 
 fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
     node.measure_index_room();
+    node.scratch.cold_reads.measure(&*node.host.disk);
     let resident_bytes = node.resident_chunks.size_bytes();
     // `applied` is read before the bytes are counted, so that they cover at least that LSN. Every mailbox that still
     // has events up to `through` is in the dirty set.
@@ -139,6 +140,9 @@ fn tidy(node: &DeltaState, mailbox: &Arc<Mailbox>, horizon: Lsn, accounts: &mut 
         });
         return None;
     };
+    if is_following && usage.files > 1 {
+        node.index_merges.watch(mailbox);
+    }
     accounts.open(mailbox, usage, mailbox.release_due().filter(|_| is_following));
     Some(usage)
 }

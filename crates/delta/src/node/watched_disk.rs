@@ -74,6 +74,10 @@ impl Disk for Watched<dyn Disk> {
     fn free_bytes(&self) -> Option<u64> {
         self.call(|disk| disk.free_bytes())
     }
+
+    fn device_reads(&self) -> u64 {
+        self.inner.device_reads()
+    }
 }
 
 impl DiskFile for Watched<dyn DiskFile> {
@@ -91,6 +95,10 @@ impl DiskFile for Watched<dyn DiskFile> {
 
     fn write_back_later(&self, bytes: Range<u64>) {
         self.call(|file| file.write_back_later(bytes));
+    }
+
+    fn will_read(&self, bytes: Range<u64>) {
+        self.call(|file| file.will_read(bytes));
     }
 
     fn size_bytes(&self) -> Result<u64> {

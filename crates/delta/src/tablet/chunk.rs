@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use silt_core::catalog::{ColumnStats, Rules};
+use silt_core::row_columns::RowColumns;
 use silt_core::{
     ChunkId, ColumnId, ColumnType, Datum, HashRange, JobId, Lsn, Position, Result, Schema, Value, key, row,
 };
@@ -59,6 +60,15 @@ struct RowRun {
     rows: Range<u32>,
     columns: Columns,
     size_bytes: u64,
+}
+
+/// A run that has yet to be added to the chunk of this serial.
+pub struct FinishedRun {
+    pub serial: u64,
+    run: RowRun,
+    /// Of its rows and all earlier ones.
+    bounds: Arc<[Bounds]>,
+    widest_bytes: u64,
 }
 
 /// The columns of a run. Cheap to clone, so that they can be read without the tablet's lock.
@@ -208,7 +218,7 @@ impl Chunk {
         self.body_bytes += bytes as u64;
     }
 
-    /// Adds the values of encoded rows. Each row adds at most [`Self::most_bytes`].
+    /// Adds the values of encoded rows.
     pub fn push_rows(&mut self, rows: &mut [row::RowReader<'_>]) -> Result<()> {
         self.begin_building();
         for (index, builder) in self.builders.iter_mut().enumerate() {
@@ -217,9 +227,19 @@ impl Chunk {
         Ok(())
     }
 
+    /// Adds the values of these rows, whose columns must be of the chunk's classes.
+    pub fn push_picked(&mut self, columns: &RowColumns, rows: &[u32]) {
+        self.begin_building();
+        assert_eq!(columns.columns.len(), self.builders.len(), "the columns are of the chunk's schema");
+        for (builder, column) in self.builders.iter_mut().zip(&columns.columns) {
+            self.body_bytes += (VALUE_BYTES * rows.len() + builder.push_picked(column, rows)) as u64;
+        }
+    }
+
+    /// What a row with so much text adds to [`Self::body_bytes`].
     #[inline]
-    pub fn most_bytes(&self, row: &[u8]) -> u64 {
-        (VALUE_BYTES * self.column_types.len() + row.len()) as u64
+    pub fn row_bytes(&self, text_bytes: usize) -> u64 {
+        (VALUE_BYTES * self.column_types.len() + text_bytes) as u64
     }
 
     /// Whether the chunk would be full if it had `more_bytes` besides what it has.
@@ -230,8 +250,7 @@ impl Chunk {
 
     /// Returns its builders, emptied, if it had any.
     pub fn seal(&mut self) -> Vec<VectorBuilder> {
-        let mut builders = self.end_run();
-        builders.iter_mut().for_each(VectorBuilder::clear);
+        let builders = self.end_run();
         self.keys.shrink();
         self.is_open = false;
         self.body_bytes = self.runs.iter().map(|run| run.size_bytes).sum();
@@ -240,21 +259,39 @@ impl Chunk {
 
     /// Makes a run of the rows in its builders, so that they can spill, and returns the builders. No reader can tell.
     pub fn end_run(&mut self) -> Vec<VectorBuilder> {
-        let builders = std::mem::take(&mut self.builders);
-        if builders.first().is_some_and(|builder| !builder.is_empty()) {
-            self.push_run(builders.iter().map(VectorBuilder::finish).collect());
-        }
-        builders
+        self.finish_run().into_iter().for_each(|run| self.end_run_as(run));
+        std::mem::take(&mut self.builders)
     }
 
-    fn push_run(&mut self, vectors: Arc<[Vector]>) {
+    /// The slow part of ending a run. It is `None` if the builders have no rows.
+    pub fn finish_run(&self) -> Option<FinishedRun> {
+        let has_rows = self.builders.first().is_some_and(|builder| !builder.is_empty());
+        has_rows.then(|| self.next_run(self.builders.iter().map(VectorBuilder::finish).collect()))
+    }
+
+    /// It is ignored if the builders no longer have just those rows.
+    pub fn end_run_as(&mut self, finished: FinishedRun) {
+        let (start, len) = (self.rows_in_runs(), self.builders.first().map_or(0, VectorBuilder::len));
+        if finished.run.rows == (start..start + len as u32) {
+            self.builders.iter_mut().for_each(VectorBuilder::clear);
+            self.push_run(finished);
+        }
+    }
+
+    fn next_run(&self, vectors: Arc<[Vector]>) -> FinishedRun {
         let mut bounds = Vec::from_iter(vectors.iter().map(Vector::bounds));
         bounds.iter_mut().zip(&*self.bounds).for_each(|(bounds, earlier)| bounds.include(earlier));
-        self.bounds = bounds.into();
         let rows = self.rows_in_runs()..self.rows_in_runs() + vectors[0].len() as u32;
         let size_bytes = vectors.iter().map(|vector| vector.size_bytes() as u64).sum();
-        self.widest_bytes += vectors.iter().map(|vector| vector.size_bytes() as u64).max().unwrap_or(0);
-        self.runs.push(RowRun { rows, columns: Columns::InMemory(vectors), size_bytes });
+        let widest_bytes = vectors.iter().map(|vector| vector.size_bytes() as u64).max().unwrap_or(0);
+        let run = RowRun { rows, columns: Columns::InMemory(vectors), size_bytes };
+        FinishedRun { serial: self.id.serial, run, bounds: bounds.into(), widest_bytes }
+    }
+
+    fn push_run(&mut self, FinishedRun { run, bounds, widest_bytes, .. }: FinishedRun) {
+        self.bounds = bounds;
+        self.widest_bytes += widest_bytes;
+        self.runs.push(run);
     }
 
     pub fn retire(&mut self, lsn: Lsn) {
@@ -284,7 +321,7 @@ impl Chunk {
         }
         self.rows = VersionedCount::new(rows as u32);
         if !open {
-            self.push_run(vectors.into());
+            self.push_run(self.next_run(vectors.into()));
             self.seal();
         }
     }

@@ -10,11 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use silt_core::catalog::File;
-use silt_core::{Error, FileId, Lsn, Result};
+use silt_core::{Error, FileId, Lsn, Position, Result};
 use silt_part::index::{IndexReader, Key};
 
-use super::files::{self, BaseFile};
+use super::files::BaseFile;
+use super::merged::MergedIndex;
 use super::partition::Partition;
+use super::probe::{NOW, probe};
 use super::tombstones::Tombstones;
 use super::versioned::Lifetime;
 
@@ -47,7 +49,7 @@ impl Copies {
         }
         for keys in &died.focus().narrow(unseen.clone()).into_iter().chunks(KEYS_AT_ONCE) {
             let keys = Vec::from_iter(keys.map(|key| Key::of(key)));
-            for probe in files::probe(self.output.values(), &self.partition, files::NOW, &keys)? {
+            for probe in probe(&self.output, &MergedIndex::default(), &self.partition, NOW, &keys)? {
                 let Some((file, position)) = probe.live else {
                     self.lacks_a_row = true;
                     continue;
@@ -57,6 +59,12 @@ impl Copies {
             self.seen += keys.len();
         }
         Ok(unseen.len())
+    }
+
+    /// Where a key's row has been copied to.
+    pub(super) fn place_of(&self, key: &[u8]) -> Result<Option<(&BaseFile, Position)>> {
+        let probes = probe(&self.output, &MergedIndex::default(), &self.partition, NOW, &[Key::of(key)])?;
+        Ok(probes[0].live.map(|(file, position)| (&self.output[&file], position)))
     }
 
     pub(super) fn are_in(&self, output: &[Arc<File>]) -> bool {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use silt_core::{Error, Result};
+use silt_part::prefetch_at;
 
 /// A chunk has one page.
 const PAGE_ROWS: u32 = silt_part::BLOCK_ROWS;
@@ -50,6 +51,14 @@ impl DeadRows {
             page.is_warm.store(true, Relaxed);
         }
         if page.checksum.is_some() && page.words.get().is_none() { self.load(number) } else { Ok(()) }
+    }
+
+    /// Asks the processor for the row's bit, if that is in memory.
+    #[inline]
+    pub fn prefetch(&self, row: u32) {
+        if let Some(words) = self.pages.get((row / PAGE_ROWS) as usize).and_then(|page| page.words.get()) {
+            prefetch_at(words, (row % PAGE_ROWS / 64) as usize);
+        }
     }
 
     /// The row must have been fetched.

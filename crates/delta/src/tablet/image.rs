@@ -278,7 +278,8 @@ impl DeltaTablet {
     pub fn finish_restoring(&mut self, header: &ImageHeader) -> Result<()> {
         for (&serial, chunk) in self.chunks.iter().filter(|_| self.has_keys) {
             for position in (0..chunk.rows.now()).map(Position).filter(|&row| !chunk.tombstones.contains(row)) {
-                self.keys.update(KeyHash::of(chunk.keys.get(position)), None, Some(RowPointer::new(serial, position)));
+                let key = chunk.keys.get(position);
+                self.keys.update(KeyHash::of(key), None, Some(RowPointer::new(serial, position, key)));
             }
         }
         self.capture_image(self.life.born);

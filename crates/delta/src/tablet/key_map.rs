@@ -1,7 +1,8 @@
 //! The delta's key index: a hash table from each key to its live row in the tablet's chunks.
 //!
 //! It stores no keys. An entry is a hash and a row pointer, 16 bytes in all, and a match is confirmed against the key
-//! list of the chunk that it points into. Collisions are resolved by linear probing.
+//! list of the chunk that it points into. A key of eight bytes needs no confirming, since [no other](has_unique_hash) of that
+//! length has its hash. Collisions are resolved by linear probing.
 //!
 //! A library's table would not do, because apply needs three things. An entry's cache line can be prefetched. No call
 //! rehashes more than one small shard, however big the delta is. And neither a swap nor a split visits any entry:
@@ -12,9 +13,10 @@
 //! - A split starts a generation that has a table for each child.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use silt_core::{KeyHash, Position};
-use silt_part::prefetch;
+use silt_part::{prefetch, prefetch_at};
 
 use super::chunk::Chunk;
 use super::partition::Partition;
@@ -30,21 +32,40 @@ const ENTRIES_PER_STALE: usize = 8;
 /// A sweep stops at the end of the shard in which it has visited this many entries.
 const ENTRIES_PER_SWEEP: usize = 1 << 18;
 
-/// A row of the delta: its chunk's serial, and 16 bits of position. Never zero.
+/// Every step of the hash function can be undone for a key of eight bytes, such as one integer. A test does so.
+#[inline]
+pub fn has_unique_hash(key: &[u8]) -> bool {
+    key.len() == 8
+}
+
+/// A row of the delta: its chunk's serial, whether its key has a unique hash, and 16 bits of position. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RowPointer(u64);
+pub struct RowPointer(NonZeroU64);
 
 impl RowPointer {
-    pub fn new(serial: u64, position: Position) -> Self {
-        Self((serial + 1) << 16 | u64::from(position.0))
+    #[inline]
+    pub fn new(serial: u64, position: Position, key: &[u8]) -> Self {
+        let bits = (serial + 1) << 17 | u64::from(has_unique_hash(key)) << 16 | u64::from(position.0);
+        Self(NonZeroU64::new(bits).expect("serials are small"))
     }
 
+    #[inline]
     pub fn serial(self) -> u64 {
-        (self.0 >> 16) - 1
+        (self.0.get() >> 17) - 1
     }
 
+    #[inline]
     pub fn position(self) -> Position {
-        Position(self.0 as u16 as u32)
+        Position(self.0.get() as u16 as u32)
+    }
+
+    /// Whether its row has this key, given that their hashes are equal.
+    #[inline]
+    fn has_key(self, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> bool {
+        match has_unique_hash(key) {
+            true => self.0.get() >> 16 & 1 == 1,
+            false => chunks[&self.serial()].keys.get(self.position()) == key,
+        }
     }
 }
 
@@ -110,11 +131,19 @@ impl KeyMap {
         self.older.iter().for_each(|generation| generation.table(hash).prefetch(hash));
     }
 
-    /// Call it once that has had time to arrive. It fetches the key with which [`Self::get`] will compare.
+    /// Asks only for what [`Self::get_again`] and [`Self::update`] will need.
+    #[inline]
+    pub fn prefetch_again(&self, hash: KeyHash, earlier: Option<RowPointer>) {
+        self.newest.table(hash).prefetch(hash);
+        if self.is_in_older(earlier) {
+            self.older.iter().for_each(|generation| generation.table(hash).prefetch(hash));
+        }
+    }
+
+    /// Call it once the entry has had time to arrive. It fetches the key with which [`Self::get`] will compare.
     #[inline]
     pub fn prefetch_key(&self, hash: KeyHash, chunks: &BTreeMap<u64, Chunk>) {
-        let find = |generation: &Generation| generation.table(hash).find(hash, |it| it.serial() >= self.stale_before);
-        if let Some(place) = find(&self.newest).or_else(|| self.older.iter().find_map(find)) {
+        if let Some(place) = self.find_live(hash, true, |_| true) {
             chunks[&place.serial()].keys.get(place.position()).first().into_iter().for_each(prefetch);
         }
     }
@@ -122,11 +151,34 @@ impl KeyMap {
     /// The key's live row.
     #[inline]
     pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<RowPointer> {
-        let is_it = |place: RowPointer| {
-            place.serial() >= self.stale_before && chunks[&place.serial()].keys.get(place.position()) == key
-        };
-        let find = |generation: &Generation| generation.table(hash).find(hash, is_it);
-        find(&self.newest).or_else(|| self.older.iter().find_map(find))
+        self.find_live(hash, true, |place| place.has_key(key, chunks))
+    }
+
+    /// The same, but quicker. [`Self::get`] has returned `earlier`, and nothing but writes has happened since.
+    #[inline]
+    pub fn get_again(
+        &self,
+        hash: KeyHash,
+        key: &[u8],
+        earlier: Option<RowPointer>,
+        chunks: &BTreeMap<u64, Chunk>,
+    ) -> Option<RowPointer> {
+        self.find_live(hash, self.is_in_older(earlier), |place| Some(place) == earlier || place.has_key(key, chunks))
+    }
+
+    #[inline]
+    fn is_in_older(&self, place: Option<RowPointer>) -> bool {
+        place.is_some_and(|place| place.serial() < self.newest.first_serial)
+    }
+
+    #[inline(always)]
+    fn find_live(&self, hash: KeyHash, may_be_older: bool, is_it: impl Fn(RowPointer) -> bool) -> Option<RowPointer> {
+        let is_it = |place: RowPointer| place.serial() >= self.stale_before && is_it(place);
+        let found = self.newest.table(hash).find(hash, is_it);
+        if found.is_some() || !may_be_older {
+            return found;
+        }
+        self.older.iter().find_map(|generation| generation.table(hash).find(hash, is_it))
     }
 
     /// Searches the stale entries too, whose chunks may be gone.
@@ -261,14 +313,15 @@ impl HashTable {
     fn prefetch(&self, hash: KeyHash) {
         if let Some(shard) = self.shards.get(self.shard_of(hash)) {
             let home = shard.home(hash.0);
-            prefetch(&shard.slots[home..shard.slots.len().min(home + 3)]);
+            prefetch_at(&shard.slots, home);
+            prefetch_at(&shard.slots, home + 2);
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn find(&self, hash: KeyHash, is_it: impl Fn(RowPointer) -> bool) -> Option<RowPointer> {
         let shard = self.shards.get(self.shard_of(hash))?;
-        shard.find(hash, is_it).map(|at| RowPointer(shard.slots[at][1]))
+        shard.find(hash, is_it).map(|(_, place)| place)
     }
 
     #[inline]
@@ -281,14 +334,14 @@ impl HashTable {
             whole.iter().for_each(|(hash, place)| self.insert(hash, place));
         }
         let shard = self.shard_of(hash);
-        self.shards[shard].insert([hash.0, place.0]);
+        self.shards[shard].insert([hash.0, place.0.get()]);
         self.len += 1;
     }
 
     #[inline]
     fn repoint(&mut self, hash: KeyHash, old: RowPointer, new: RowPointer) {
         let (shard, at) = self.slot_of(hash, old);
-        shard.slots[at][1] = new.0;
+        shard.slots[at][1] = new.0.get();
     }
 
     #[inline]
@@ -301,7 +354,7 @@ impl HashTable {
     #[inline]
     fn slot_of(&mut self, hash: KeyHash, place: RowPointer) -> (&mut Shard, usize) {
         let shard = self.shard_of(hash);
-        let at = self.shards[shard].find(hash, |other| other == place).expect("a live row is in the map");
+        let (at, _) = self.shards[shard].find(hash, |other| other == place).expect("a live row is in the map");
         (&mut self.shards[shard], at)
     }
 
@@ -322,7 +375,7 @@ impl HashTable {
 
     fn iter(&self) -> impl Iterator<Item = (KeyHash, RowPointer)> {
         let slots = self.shards.iter().flat_map(|shard| &shard.slots);
-        slots.filter(|slot| **slot != EMPTY).map(|&[hash, place]| (KeyHash(hash), RowPointer(place)))
+        slots.filter_map(|&[hash, place]| Some((KeyHash(hash), RowPointer(NonZeroU64::new(place)?))))
     }
 }
 
@@ -353,15 +406,16 @@ impl Shard {
         self.wrap(hash as usize / SHARDS)
     }
 
-    #[inline]
-    fn find(&self, hash: KeyHash, is_it: impl Fn(RowPointer) -> bool) -> Option<usize> {
+    #[inline(always)]
+    fn find(&self, hash: KeyHash, is_it: impl Fn(RowPointer) -> bool) -> Option<(usize, RowPointer)> {
         let mut at = self.home(hash.0);
         loop {
-            match self.slots[at] {
-                [_, 0] => return None,
-                [other, place] if other == hash.0 && is_it(RowPointer(place)) => return Some(at),
-                _ => at = self.wrap(at + 1),
+            let [other, place] = self.slots[at];
+            let place = RowPointer(NonZeroU64::new(place)?);
+            if other == hash.0 && is_it(place) {
+                return Some((at, place));
             }
+            at = self.wrap(at + 1);
         }
     }
 
@@ -381,8 +435,8 @@ impl Shard {
 
     /// Removes the entries of the chunks before `serial`, and shrinks to fit the rest.
     fn remove_before(&mut self, serial: u64) {
-        let first = RowPointer::new(serial, Position(0));
-        let kept = || self.slots.iter().filter(|[_, place]| *place >= first.0);
+        let first = RowPointer::new(serial, Position(0), &[]);
+        let kept = || self.slots.iter().filter(|[_, place]| *place >= first.0.get());
         let slots = (kept().count() * 3 / 2).next_power_of_two().clamp(FEWEST_SLOTS, self.slots.len());
         let mut swept = Self { swept_before: serial, ..Self::of(slots) };
         kept().for_each(|&entry| swept.put(entry));
@@ -417,10 +471,42 @@ impl Shard {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
+    use silt_core::{ChunkId, HashRange, Lsn, TabletId};
 
     use super::*;
+
+    #[test]
+    fn a_key_of_eight_bytes_can_be_had_back_from_its_hash() {
+        const FACTOR: u64 = 0x9fb2_1c65_1e98_df25;
+        let inverse = (0..5).fold(FACTOR, |it, _| it.wrapping_mul(2_u64.wrapping_sub(FACTOR.wrapping_mul(it))));
+        let unmix = |key: u64| {
+            let KeyHash(hash) = KeyHash::of(&key.to_le_bytes());
+            let mixed = (hash ^ (hash >> 28) ^ (hash >> 56)).wrapping_mul(inverse);
+            let mixed = (mixed ^ ((mixed >> 35) + 8)).wrapping_mul(inverse);
+            // Doing the first step 64 times changes nothing.
+            (0..63).fold(mixed, |it, _| it ^ it.rotate_left(49) ^ it.rotate_left(24)).rotate_left(32)
+        };
+        let mut random = SmallRng::seed_from_u64(1);
+        assert!((0..10_000).map(|_| random.random()).all(|key| unmix(key) ^ unmix(0) == key));
+    }
+
+    #[test]
+    fn a_key_of_eight_bytes_is_not_taken_for_a_longer_one_with_its_hash() {
+        let (mut map, long, short) = (KeyMap::default(), b"nine byte", b"eight by");
+        let (hash, id) = (KeyHash::of(short), ChunkId { tablet: TabletId(1), serial: 0 });
+        let mut chunk = Chunk::open(id, HashRange::ALL, Lsn(1), Arc::default());
+        let places = [&long[..], short].map(|key| RowPointer::new(0, chunk.push_key(Lsn(1), key, None), key));
+        let chunks = BTreeMap::from([(0, chunk)]);
+        map.update(hash, None, Some(places[0]));
+        assert_eq!(map.get(hash, short, &chunks), None);
+        map.update(hash, None, Some(places[1]));
+        map.update(hash, Some(places[0]), None);
+        assert_eq!([map.get(hash, long, &chunks), map.get(hash, short, &chunks)], [None, Some(places[1])]);
+    }
 
     #[test]
     fn a_table_keeps_what_a_list_does_through_collisions_growth_and_sharding() {
@@ -431,7 +517,10 @@ mod tests {
                 table.remove(hash, place);
                 assert_eq!(table.find(hash, |other| other == place), None);
             } else {
-                list.push((KeyHash::of(&random.random::<u16>().to_le_bytes()), RowPointer::new(serial, Position(0))));
+                list.push((
+                    KeyHash::of(&random.random::<u16>().to_le_bytes()),
+                    RowPointer::new(serial, Position(0), &[]),
+                ));
                 table.insert(list[list.len() - 1].0, list[list.len() - 1].1);
             }
         }

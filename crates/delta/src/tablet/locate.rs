@@ -9,9 +9,9 @@ use hashbrown::HashMap;
 use silt_core::{ChunkId, KeyHash, Lsn, PartId, Position, Result};
 use silt_part::index::Key;
 
+use super::DeltaTablet;
 use super::chunk::{Slice, key_into};
 use super::key_map::RowPointer;
-use super::{DeltaTablet, files};
 use crate::Location;
 
 /// A look-up that is under way.
@@ -39,7 +39,7 @@ impl DeltaTablet {
                 sought.push(Key::new(key, hash));
             }
         }
-        let probes = files::probe(self.files.values(), self.keys.partition(), at, &sought)?;
+        let probes = self.probe(at, &sought)?;
         let in_files = probes.iter().map(|probe| probe.live.map(|(file, row)| (PartId::File(file), row)));
         found.extend(sought.iter().map(|key| key.bytes).zip(in_files));
 

@@ -12,13 +12,18 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use hashbrown::HashSet;
-use silt_core::change::{Batch, Change};
+use silt_core::change::{Batch, BatchBuilder, Change};
+use silt_core::row_columns::{ColumnBatch, RowColumns};
 use silt_core::{Error, HashRange, KeyHash, Lsn, Result, UnixMillis};
 use silt_part::index::Key;
 use silt_part::prefetch;
 
 use super::DeltaTablet;
-use super::files::{self, Probe};
+use super::key_map::{RowPointer, has_unique_hash};
+use super::probe::{NOW, Probe};
+
+/// The memory for this many keys is asked for together. With many more, the processor would forget where the first one's pages are.
+pub const KEYS_PER_GROUP: usize = 64;
 
 /// One batch, and its place in the log.
 #[derive(Clone, Copy)]
@@ -39,6 +44,10 @@ pub struct BatchContext {
     starts: OnceLock<Result<Vec<u32>>>,
     /// Whether it is from an entry that is not [bounded](silt_log::Record::is_bounded).
     pub is_unbounded: bool,
+    /// If so, the batch's rows are only their numbers in these.
+    pub columns: Option<Arc<RowColumns>>,
+    /// How much larger the batch would be if it held those rows.
+    pub column_bytes: usize,
 }
 
 impl BatchContext {
@@ -46,8 +55,32 @@ impl BatchContext {
         Self { is_unbounded: !is_bounded, ..Self::default() }
     }
 
+    /// The batch to apply, and its context. Its columns must be of the tablet's schema.
+    pub fn of(ColumnBatch { outline, columns, size_bytes }: ColumnBatch, is_bounded: bool) -> (Batch, Self) {
+        let column_bytes = size_bytes.saturating_sub(outline.size_bytes());
+        (outline, Self { columns, column_bytes, ..Self::new(is_bounded) })
+    }
+
     pub fn skipping(self, void: &Arc<HashSet<Bytes>>) -> Self {
         Self { void: (!void.is_empty()).then(|| void.clone()), ..self }
+    }
+
+    /// The batch's changes to the keys that have these sorted hashes, as plain rows and less those that are void. `None` if it has
+    /// no such hash.
+    pub fn changes_to(&self, batch: &Batch, hashes: &[KeyHash]) -> Result<Option<Batch>> {
+        let is_wanted = |hash: KeyHash| hashes.binary_search(&hash).is_ok();
+        if !batch.hashes.iter().any(is_wanted) {
+            return Ok(None);
+        }
+        let mut picked = BatchBuilder::default();
+        for change in batch.filtered(is_wanted)?.iter() {
+            let (_, change) = change?;
+            if self.void.as_ref().is_none_or(|void| !void.contains(change.key)) {
+                picked.push(change);
+            }
+        }
+        let outline = picked.finish(batch.table, batch.schema);
+        Ok(Some(ColumnBatch { size_bytes: outline.size_bytes(), outline, columns: self.columns.clone() }.into()))
     }
 
     fn starts(&self, batch: &Batch) -> Result<&[u32]> {
@@ -66,6 +99,14 @@ pub struct OwnChange<'a> {
     pub write: usize,
     pub hash: KeyHash,
     pub change: Change<'a>,
+}
+
+/// Where a key was when it was looked up.
+#[derive(Clone, Copy)]
+pub struct LookedUp {
+    pub place: Option<RowPointer>,
+    /// It is empty if the delta knew the key.
+    pub probe: Probe,
 }
 
 fn all_changes<'a>(writes: &[Write<'a>]) -> Result<Vec<OwnChange<'a>>> {
@@ -118,26 +159,45 @@ impl DeltaTablet {
         }
     }
 
-    /// For each change, what the files' indexes say of its key. The answer is empty if the delta already knows the key.
-    pub(super) fn look_up(&self, changes: &[OwnChange<'_>]) -> Result<Vec<Probe>> {
-        changes.iter().for_each(|own| self.keys.prefetch(own.hash));
-        changes.iter().for_each(|own| self.keys.prefetch_key(own.hash, &self.chunks));
-        let mut answers = vec![Probe::default(); changes.len()];
+    /// Where each change's key is now.
+    pub(super) fn look_up(&self, changes: &[OwnChange<'_>]) -> Result<Vec<LookedUp>> {
+        let mut answers = Vec::with_capacity(changes.len());
+        for group in changes.chunks(KEYS_PER_GROUP) {
+            group.iter().for_each(|own| self.keys.prefetch(own.hash));
+            for own in group.iter().filter(|own| !has_unique_hash(own.change.key)) {
+                self.keys.prefetch_key(own.hash, &self.chunks);
+            }
+            let place = |own: &OwnChange<'_>| self.keys.get(own.hash, own.change.key, &self.chunks);
+            answers.extend(group.iter().map(|own| LookedUp { place: place(own), probe: Probe::default() }));
+        }
         if self.files.is_empty() {
             return Ok(answers);
         }
         let mut unknown = Vec::with_capacity(changes.len());
         let mut numbers = Vec::with_capacity(changes.len());
         for (number, &OwnChange { hash, change: Change { key, .. }, .. }) in changes.iter().enumerate() {
-            if self.keys.get(hash, key, &self.chunks).is_none() && self.markers.version(key).is_none() {
+            if answers[number].place.is_none() && self.markers.version(key).is_none() {
                 unknown.push(Key::new(key, hash));
                 numbers.push(number);
             }
         }
         if !unknown.is_empty() {
-            let probes = files::probe(self.files.values(), self.keys.partition(), files::NOW, &unknown)?;
-            numbers.into_iter().zip(probes).for_each(|(number, probe)| answers[number] = probe);
+            let probes = self.probe(NOW, &unknown)?;
+            numbers.into_iter().zip(probes).for_each(|(number, probe)| answers[number].probe = probe);
         }
         Ok(answers)
+    }
+
+    /// Asks for the memory that applying these changes will write.
+    pub(super) fn prefetch_for_writing(&self, changes: &[OwnChange<'_>], looked_up: &[LookedUp]) {
+        for (own, LookedUp { place, probe }) in changes.iter().zip(looked_up) {
+            self.keys.prefetch_again(own.hash, *place);
+            let (tombstones, position) = match (place, probe.live) {
+                (Some(place), _) => (self.chunks.get(&place.serial()).map(|it| &it.tombstones), place.position()),
+                (None, Some((file, position))) => (self.files.get(&file).map(|it| &it.tombstones), position),
+                (None, None) => continue,
+            };
+            tombstones.inspect(|tombstones| tombstones.dead.prefetch(position.0));
+        }
     }
 }

@@ -24,7 +24,11 @@ mod key_map;
 mod keys;
 mod locate;
 mod lookahead;
+mod merged;
 mod partition;
+mod peek;
+mod pending_rows;
+mod probe;
 mod read;
 mod rewrite;
 mod spilling;
@@ -33,6 +37,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+mod turns;
 mod versioned;
 mod write;
 
@@ -52,6 +57,8 @@ use self::image::TabletImage;
 use self::key_map::KeyMap;
 use self::keys::Markers;
 pub use self::lookahead::{BatchContext, Write};
+pub use self::merged::{IndexMerge, LevelFile, MergeTerms, MergedIndex};
+pub use self::peek::{WaitingStep, must_wait};
 pub use self::read::Found;
 use self::rewrite::OpenJob;
 pub use self::spilling::{ChunkMemory, Spillable};
@@ -82,6 +89,7 @@ pub struct DeltaTablet {
     has_keys: bool,
     markers: Markers,
     files: BTreeMap<FileId, BaseFile>,
+    merged: MergedIndex,
     jobs: BTreeMap<JobId, OpenJob>,
     unfolded_since: Option<UnixMillis>,
     /// The tablet's state at the LSN of the last checkpoint that began.
@@ -132,6 +140,7 @@ impl DeltaTablet {
             has_keys: true,
             markers: Markers::default(),
             files: BTreeMap::new(),
+            merged: MergedIndex::default(),
             jobs: BTreeMap::new(),
             unfolded_since: None,
             image: None,
@@ -159,6 +168,7 @@ impl DeltaTablet {
     /// Lets go of its files' key indexes. It can still be saved, but whatever needs one of them fails.
     pub fn forget_indexes(&mut self) {
         self.files.values_mut().for_each(BaseFile::forget_index);
+        self.merged = MergedIndex::default();
     }
 
     /// Ends its life here: it was dropped, truncated, split or placed elsewhere. Older snapshots are still served.

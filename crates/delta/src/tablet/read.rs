@@ -9,7 +9,7 @@ use silt_core::{ChunkId, ColumnId, Error, FileId, JobId, Lsn, PartId, Position, 
 use silt_part::index::Key;
 
 use super::chunk::{Chunk, Slice};
-use super::files::{self, Probe};
+use super::probe::{NOW, Probe};
 use super::tombstones::Tombstones;
 use super::{DeltaTablet, keys};
 use crate::{ChunkView, Fetched, Marker, TabletStats, TabletView, Want};
@@ -128,11 +128,7 @@ impl DeltaTablet {
             let is_live = probe.live.is_some() || self.keys.get(key.hash, key.bytes, &self.chunks).is_some();
             self.markers.version(key.bytes).or(probe.version).filter(|_| !is_live)
         };
-        Ok(keys
-            .iter()
-            .zip(files::probe(self.files.values(), self.keys.partition(), files::NOW, &keys)?)
-            .map(version)
-            .collect())
+        Ok(keys.iter().zip(self.probe(NOW, &keys)?).map(version).collect())
     }
 
     /// The tablet as an open job found it, and the numbers of the markers that it took.

@@ -3,11 +3,13 @@
 use std::cell::Cell;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_core::ColumnType::{BigInt, Int, Numeric, Text};
 use silt_core::catalog::{File, FoldScope, Job, JobOutput};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
+use silt_core::row_columns::{ColumnBatch, ColumnReader, ColumnWriter};
 use silt_core::{Column, ColumnId, Datum, KeyHash, Position, TableId, Value, row};
 use silt_part::Vector;
 use silt_part::index::{Entry, IndexReader, IndexWriter, PageBudget};
@@ -51,7 +53,7 @@ impl SpilledColumns for Vec<Vector> {
     }
 }
 
-fn write(tablet: &mut DeltaTablet, lsn: u64, builder: BatchBuilder) {
+pub(super) fn write(tablet: &mut DeltaTablet, lsn: u64, builder: BatchBuilder) {
     let (batch, shared) = (&builder.finish(TableId(1), tablet.schema.version), &BatchContext::default());
     tablet.write(&[Write { lsn: Lsn(lsn), at: UnixMillis::ZERO, batch, shared }], &Memory::new(false)).unwrap();
 }
@@ -73,7 +75,18 @@ fn file_of(name: &str, rows: u32, position: impl Fn(u32) -> u32) -> (Vec<Arc<Fil
     let (bytes, index) = writer.finish(name.into());
     let (id, hashes) = (FileId { job: JobId(1), serial: 0 }, HashRange::ALL);
     let (columns, block_bytes) = Default::default();
-    let file = File { id, hashes, rows, footer: None, footer_checksum: 0, block_bytes, index, columns, bitmap: None };
+    let file = File {
+        id,
+        hashes,
+        rows,
+        footer: None,
+        footer_checksum: 0,
+        block_bytes,
+        index,
+        columns,
+        bitmap: None,
+        sorted_by: Vec::new(),
+    };
     (vec![Arc::new(file)], vec![Arc::new(IndexReader::from_bytes(bytes).unwrap())])
 }
 
@@ -147,6 +160,89 @@ fn how_batches_are_grouped_changes_no_row_position_or_snapshot() {
     }
 }
 
+/// Each turn is as short as it can be, and upkeep does all that it can between them.
+#[test]
+fn where_turns_end_changes_nothing_and_earlier_snapshots_can_be_read_between_them() {
+    for seed in 0..20 {
+        let mut schema = Schema::new(&[("k", BigInt), ("version", BigInt), ("note", Text)], 1);
+        schema.version_column = (seed % 2 == 0).then_some(schema.columns[1].id);
+        let (schema, mut random, shared) = (Arc::new(schema), SmallRng::seed_from_u64(seed), &BatchContext::default());
+        let batches = Vec::from_iter((0..400).map(|number| random_batch(&schema, number, &mut random)));
+        let at = UnixMillis::ZERO;
+        let writes = Vec::from_iter(batches.iter().zip(4..).map(|(batch, n)| Write { lsn: Lsn(n), at, batch, shared }));
+        let [mut plain, mut in_turns] = [(); 2].map(|()| {
+            let rules = Rules { chunk_rows: 2 + 5 * seed as u32, compact_dead_rows: 4, ..Rules::default() };
+            let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
+            let (files, indexes) = file_of("base", 30, |key| key);
+            tablet.add_loaded(Lsn(1), &files, indexes, vec![Tombstones::none()]);
+            tablet
+        });
+        writes.chunks(1).for_each(|write| plain.write(write, &Memory::new(false)).unwrap());
+        let view = |tablet: &DeltaTablet, at| {
+            let mut view = tablet.describe(at, &[]).unwrap();
+            // A snapshot that has all of a chunk's rows may be told at any time that there will be no more.
+            view.chunks.iter_mut().for_each(|chunk| (chunk.widest_bytes, chunk.sealed) = (0, false));
+            view
+        };
+        let (mut applying, pages) = (in_turns.begin_applying(&writes).unwrap(), || Mutex::new(vec![0; 1 << 16]));
+        while !applying.is_done() {
+            in_turns.prepare_turn(&mut applying).unwrap();
+            if random.random() {
+                in_turns.end_runs();
+                (0..2).for_each(|_| in_turns.cool(&mut { u64::MAX }, &|| Ok(Arc::new(pages()))).unwrap());
+            }
+            in_turns.take_turn(&mut applying, &Memory::new(false), || false).unwrap();
+            let applied = Lsn(writes[applying.changes[applying.applied - 1].write].lsn.0 - 1);
+            assert!(view(&in_turns, applied) == view(&plain, applied), "seed {seed}, LSN {applied}");
+        }
+        let contents = |tablet: &DeltaTablet| {
+            let chunk = |chunk: &Chunk| {
+                let rows = (0..chunk.rows.now()).map(|row| chunk.row(Position(row), &schema).unwrap());
+                (Vec::from_iter(rows), chunk.tombstones.since(Lsn(1)).to_vec(), chunk.is_open(), chunk.life.retired)
+            };
+            let in_files = tablet.files.values().map(|base| base.tombstones.since(Lsn(1)).to_vec()).collect_vec();
+            (tablet.chunks.values().map(chunk).collect_vec(), in_files, tablet.markers.list().clone())
+        };
+        assert!(contents(&in_turns) == contents(&plain), "seed {seed}");
+    }
+}
+
+/// A peek is given every batch, including those that have been applied.
+#[test]
+fn a_peek_finds_what_apply_will_leave_wherever_a_turn_has_ended() {
+    for seed in 0..12 {
+        let mut schema = Schema::new(&[("k", BigInt), ("version", BigInt), ("note", Text)], 1);
+        schema.version_column = (seed % 2 == 0).then_some(schema.columns[1].id);
+        let (schema, mut random, shared) = (Arc::new(schema), SmallRng::seed_from_u64(seed), &BatchContext::default());
+        let batches = Vec::from_iter((0..60).map(|number| random_batch(&schema, number, &mut random)));
+        let at = UnixMillis::ZERO;
+        let writes = Vec::from_iter(batches.iter().zip(4..).map(|(batch, n)| Write { lsn: Lsn(n), at, batch, shared }));
+        let [mut applied, mut behind] = [(); 2].map(|()| {
+            // No chunk is compacted, because a retired one is searched by its columns, which do not make these keys.
+            let rules = Rules { chunk_rows: 2 + seed as u32, compact_dead_rows: u32::MAX, ..Rules::default() };
+            let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
+            let (files, indexes) = file_of("base", 30, |key| key);
+            tablet.add_loaded(Lsn(1), &files, indexes, vec![Tombstones::none()]);
+            tablet
+        });
+        let keys = Vec::from_iter((0..41).map(|key| bytes::Bytes::from(vec![key])));
+        let expected = Vec::from_iter(writes.iter().map(|write| {
+            applied.write(&[*write], &Memory::new(false)).unwrap();
+            applied.peek(write.lsn, &keys, [].iter()).unwrap()
+        }));
+        let steps = Vec::from_iter(batches.iter().cloned().map(WaitingStep::Write));
+        let mut applying = behind.begin_applying(&writes).unwrap();
+        while !applying.is_done() {
+            for last in [random.random_range(0..writes.len()), writes.len() - 1] {
+                let peeked = behind.peek(writes[last].lsn, &keys, steps[..=last].iter()).unwrap();
+                assert_eq!(peeked, expected[last], "seed {seed}, batch {last}, {} changes applied", applying.applied);
+            }
+            behind.prepare_turn(&mut applying).unwrap();
+            behind.take_turn(&mut applying, &Memory::new(false), || false).unwrap();
+        }
+    }
+}
+
 #[test]
 fn a_merge_widens_the_values_that_it_keeps() {
     let mut schema = Schema::new(&[("k", BigInt), ("price", Int), ("note", Text)], 1);
@@ -169,6 +265,73 @@ fn a_chunk_is_sealed_only_to_snapshots_that_see_all_of_it() {
     let counts_at = |lsn| chunk_at(lsn).map(|chunk| (chunk.rows, chunk.dead, chunk.sealed));
     assert_eq!([1, 2, 3].map(counts_at), [None, Some((1, 0, false)), Some((2, 1, true))]);
     assert_eq!(chunk_at(3).unwrap().stats[0].max, Value::Int(3));
+}
+
+/// The batches as one proposal would carry them.
+fn by_column(schema: &Schema, batches: &[Batch]) -> Vec<ColumnBatch> {
+    let mut writer = ColumnWriter::default();
+    writer.push_table(schema, &Vec::from_iter(batches)).unwrap();
+    let (packed, loose, _) = writer.finish();
+    let (packed, loose) = (packed.into(), loose.into());
+    let mut table = ColumnReader::new(&packed, &loose).take_table(batches.iter().map(Batch::len).sum()).unwrap();
+    let mut fill = |batch: &Batch| table.fill(Batch { changes: <_>::default(), ..batch.clone() }, batch.changes.len());
+    batches.iter().map(|batch| fill(batch).unwrap()).collect()
+}
+
+#[test]
+fn rows_and_columns_make_the_same_chunks() {
+    let money = Numeric { precision: 38, scale: 0 };
+    let columns = [("k", BigInt), ("v", BigInt), ("n", Int), ("word", Text), ("text", Text), ("d", money)];
+    for seed in 0..40 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut schema = Schema::new(&columns, 1);
+        schema.version_column = (seed % 2 == 0).then_some(schema.columns[1].id);
+        let mut batch = || {
+            let mut builder = BatchBuilder::default();
+            for _ in 0..random.random_range(0..200) {
+                let [k, v, n, size] = [300_i64, 50, 4, 300].map(|bound| random.random_range(0..bound));
+                let (text, mut key, mut row) = (vec![b'x'; (size * size / 300) as usize], Vec::new(), Vec::new());
+                let unless_null = |datum| if n == 0 { Datum::Null } else { datum };
+                let word = unless_null(Datum::Bytes(&b"word"[..n as usize]));
+                let values = [Datum::Int(k), Datum::Int(v), unless_null(Datum::Int(-n)), word, Datum::Bytes(&text)];
+                row::encode([&values[..], &[unless_null(Datum::Decimal(size.into()))]].concat().into_iter(), &mut row);
+                silt_core::key::encode([values[0]].into_iter(), &mut key);
+                let action = match size {
+                    0 => Action::Merge { row: &row, named: &[7], hint: None },
+                    1..20 => Action::Delete,
+                    _ => Action::Upsert { row: &row },
+                };
+                builder.push(Change { key: &key, version: schema.version_column.map(|_| v), action });
+            }
+            builder.finish(TableId(1), schema.version)
+        };
+        let proposals = [(); 6].map(|()| [batch(), batch(), batch()]);
+        let rules =
+            Rules { chunk_rows: 200, chunk_bytes: 500 + 1000 * seed, compact_dead_rows: 20, ..Rules::default() };
+        let [of_rows, of_columns, of_both] = [0, 0b111111, 0b011010].map(|which| {
+            let hashes = HashRange::ALL.divide(1 + seed as u32 % 3)[0];
+            let mut tablet = DeltaTablet::new(TabletId(1), hashes, Lsn(1), Arc::new(schema.clone()), rules);
+            let batches = proposals.iter().enumerate().flat_map(|(number, batches)| match which >> number & 1 {
+                0 => batches.iter().cloned().map(ColumnBatch::from).collect(),
+                _ => by_column(&schema, batches),
+            });
+            let batches = Vec::from_iter(batches.map(|batch| BatchContext::of(batch, true)));
+            let writes = (2..).zip(&batches).map(|(lsn, it)| Write {
+                lsn: Lsn(lsn),
+                at: UnixMillis::ZERO,
+                batch: &it.0,
+                shared: &it.1,
+            });
+            tablet.write(&Vec::from_iter(writes), &Memory::new(false)).unwrap();
+            let contents = |chunk: &Chunk| {
+                let rows = (0..chunk.rows.now()).map(Position);
+                let rows = rows.map(|at| (chunk.row(at, &schema).unwrap(), chunk.tombstones.contains(at)));
+                (chunk.id, chunk.body_bytes(), chunk.stats(schema.columns[1].id), Vec::from_iter(rows))
+            };
+            Vec::from_iter(tablet.chunks.values().map(contents))
+        });
+        assert!(of_rows.len() > 1 && of_rows == of_columns && of_rows == of_both, "seed {seed}");
+    }
 }
 
 #[test]

@@ -5,25 +5,22 @@
 //! newer and their indexes are not consulted. The lookups are [batched ahead of time](super::lookahead).
 //!
 //! A chunk receives each row's key at once. The row's values are *pending* until enough rows have gathered to be worth
-//! converting into columns. Nothing is pending when [`DeltaTablet::write`] returns, so no reader sees half a row.
+//! converting into columns. Nothing is pending when a [turn](super::turns) ends, so no reader sees half a row.
 
 use bytes::Bytes;
 use silt_core::change::{Action, Change};
+use silt_core::row_columns::RowColumns;
 use silt_core::{ChunkId, Datum, Error, FileId, KeyHash, Lsn, Position, Result, Schema, UnixMillis, Value, row};
-use silt_part::prefetch;
 
 use super::chunk::{Chunk, as_version};
-use super::files::Probe;
 use super::key_map::RowPointer;
-use super::lookahead::Write;
+use super::lookahead::{KEYS_PER_GROUP, LookedUp};
+use super::pending_rows::{NewRow, PendingRows};
+use super::probe::Probe;
 use super::rewrite::OpenJob;
+use super::turns::Applying;
 use super::{ChunkMemory, DeltaTablet};
 use crate::Marker;
-
-/// This many changes are looked up together, and then applied while the memory that they need is still in cache.
-const CHANGES_AT_ONCE: usize = 1024;
-/// This many pending rows are converted into columns together.
-const ROWS_AT_ONCE: usize = 128;
 
 /// Where a key's live row is.
 #[derive(Clone, Copy)]
@@ -32,12 +29,13 @@ enum LiveRow {
     InFile(FileId, Position),
 }
 
-/// The working state of one call of [`DeltaTablet::write`].
+/// The working state of one turn.
 struct WriteState<'a> {
     /// The LSN and the commit time of the batch that is being applied.
     lsn: Lsn,
     at: UnixMillis,
     is_unbounded: bool,
+    columns: Option<&'a RowColumns>,
     memory: &'a dyn ChunkMemory,
     /// What `memory` knows the tablet to hold.
     noted_bytes: u64,
@@ -48,22 +46,22 @@ struct WriteState<'a> {
     pending: Vec<PendingRows<'a>>,
     /// The serials of the chunks that the current batch has left mostly dead.
     mostly_dead: Vec<u64>,
-}
-
-#[derive(Default)]
-struct PendingRows<'a> {
-    rows: Vec<row::RowReader<'a>>,
-    /// An upper bound on how much these rows will add to the chunk.
-    most_bytes: u64,
+    /// The split range whose open chunk the last change has filled. That ends the turn, and the next one seals it.
+    filled: Option<usize>,
 }
 
 impl DeltaTablet {
-    /// Applies, in log order, those changes of the batches whose keys belong to this tablet.
-    pub fn write(&mut self, writes: &[Write<'_>], memory: &dyn ChunkMemory) -> Result<()> {
-        assert!(writes.is_sorted_by_key(|write| write.lsn), "batches are applied in log order");
-        assert!(self.has_keys, "a tablet that has forgotten its keys is only read");
-        let changes = self.select_changes(writes)?;
-        let Some(first) = changes.first().map(|own| writes[own.write]) else { return Ok(()) };
+    /// Applies changes that have been [prepared](Self::prepare_turn), for as long as `may_go_on` allows.
+    pub fn take_turn(
+        &mut self,
+        applying: &mut Applying<'_>,
+        memory: &dyn ChunkMemory,
+        may_go_on: impl Fn() -> bool,
+    ) -> Result<()> {
+        let (writes, changes) = (applying.writes, &applying.changes);
+        // It may have yet to end the batch of the last change.
+        let mut current_write = changes[applying.applied.saturating_sub(1)].write;
+        let first = writes[current_write];
         self.unfolded_since.get_or_insert(first.at);
 
         let schema = self.schema.clone();
@@ -71,55 +69,77 @@ impl DeltaTablet {
             lsn: first.lsn,
             at: first.at,
             is_unbounded: first.shared.is_unbounded,
+            columns: first.shared.columns.as_deref(),
             memory,
             noted_bytes: self.spillable_bytes(),
             schema: &schema,
             version_column: schema.version_column.and_then(|id| schema.index_of(id)),
             values: Vec::new(),
             pending: self.split_ranges.iter().map(|_| PendingRows::default()).collect(),
-            mostly_dead: Vec::new(),
+            mostly_dead: std::mem::take(&mut applying.mostly_dead),
+            filled: None,
         };
-        let mut current_write = changes[0].write;
-        for changes in changes.chunks(CHANGES_AT_ONCE) {
-            for (own, probe) in changes.iter().zip(self.look_up(changes)?) {
+        if let Some(range) = applying.filled.take() {
+            self.end_runs_as(std::mem::take(&mut applying.finished_runs));
+            self.seal_if_full(writing, range, self.split_ranges[range].1.expect("it is still open"));
+        }
+        let (first_looked_up, mut is_first_group) = (applying.looked_up_end - applying.looked_up.len(), true);
+        while writing.filled.is_none()
+            && applying.applied < applying.looked_up_end
+            && (std::mem::take(&mut is_first_group) || may_go_on())
+        {
+            let group = &changes[applying.applied..applying.looked_up_end.min(applying.applied + KEYS_PER_GROUP)];
+            let looked_up = &applying.looked_up[applying.applied - first_looked_up..];
+            self.prefetch_for_writing(group, looked_up);
+            for (own, looked_up) in group.iter().zip(looked_up) {
                 if own.write != current_write {
                     self.compact_mostly_dead(writing)?;
                     current_write = own.write;
                     writing.lsn = writes[current_write].lsn;
                     writing.at = writes[current_write].at;
                     writing.is_unbounded = writes[current_write].shared.is_unbounded;
+                    writing.columns = writes[current_write].shared.columns.as_deref();
                 }
-                self.apply_change(writing, own.hash, own.change, probe)?;
+                self.apply_change(writing, own.hash, own.change, looked_up)?;
+                applying.applied += 1;
+                if writing.filled.is_some() {
+                    break;
+                }
             }
         }
-        self.compact_mostly_dead(writing)?;
+        if applying.applied == changes.len() && writing.filled.is_none() {
+            self.compact_mostly_dead(writing)?;
+        }
+        (applying.mostly_dead, applying.filled) = (std::mem::take(&mut writing.mostly_dead), writing.filled);
         self.flush_pending(writing)?;
         self.stay_within(memory, writing.noted_bytes);
-        self.jobs.values_mut().try_for_each(OpenJob::find_new_copies)
+        let is_last = applying.applied == applying.looked_up_end;
+        self.jobs.values_mut().filter(|_| is_last).try_for_each(OpenJob::find_new_copies)
     }
 
-    /// Applies one change. `probe` is what the files' indexes said of its key.
     #[inline]
     fn apply_change<'a>(
         &mut self,
         writing: &mut WriteState<'a>,
         hash: KeyHash,
         change: Change<'a>,
-        probe: Probe,
+        &LookedUp { place, probe }: &LookedUp,
     ) -> Result<()> {
         let Change { key, version, action } = change;
-        let place = self.keys.get(hash, key, &self.chunks);
+        let place = self.keys.get_again(hash, key, place, &self.chunks);
         if version.is_some() && version < self.last_version(key, place, probe) {
             // The change is older than what the tablet already has for this key.
             return Ok(());
         }
         let live = match (place, probe.live) {
             (Some(place), _) => Some(LiveRow::InChunk(place)),
-            // An earlier change in this call may have deleted the row since the probe found it.
-            (None, Some((file, position))) if !self.files[&file].tombstones.contains(position) => {
-                Some(LiveRow::InFile(file, position))
+            (None, Some((file, position))) => {
+                // Since the probe found the row, an earlier change may have deleted it, and its page may have left memory.
+                let dead = &self.files[&file].tombstones.dead;
+                dead.fetch(position.0)?;
+                (!dead.contains(position.0)).then_some(LiveRow::InFile(file, position))
             }
-            (None, _) => None,
+            (None, None) => None,
         };
 
         let new = match action {
@@ -135,12 +155,7 @@ impl DeltaTablet {
                 row::decode(writing.schema, row, &mut writing.values)?;
                 let old = self.row_to_merge_onto(writing.schema, live, hint)?;
                 let mut merged = writing.values.clone();
-                for (index, value) in old.iter().enumerate() {
-                    let is_named = named.get(index / 8).is_some_and(|bits| bits & (1 << (index % 8)) != 0);
-                    if !is_named {
-                        merged[index] = value.as_datum();
-                    }
-                }
+                merge_onto(&old, named, &mut merged);
                 Some(self.append_values(writing, hash, key, &merged))
             }
         };
@@ -152,7 +167,7 @@ impl DeltaTablet {
     }
 
     /// The highest version that the tablet has seen for a key, whether it is live or deleted.
-    fn last_version(&self, key: &[u8], place: Option<RowPointer>, probe: Probe) -> Option<i64> {
+    pub(super) fn last_version(&self, key: &[u8], place: Option<RowPointer>, probe: Probe) -> Option<i64> {
         match place {
             Some(place) => self.chunks[&place.serial()].keys.version(place.position()),
             None => self.markers.version(key).or(probe.version),
@@ -191,24 +206,17 @@ impl DeltaTablet {
         row: &'a [u8],
     ) -> Result<RowPointer> {
         // The version is taken from the row and not from the change, because that is where a fold will find it.
-        let version = match writing.version_column {
-            Some(index) => {
-                row::decode(writing.schema, row, &mut writing.values)?;
-                Some(as_version(writing.values[index]))
-            }
-            None => None,
-        };
+        let row = NewRow::of(row, writing.columns);
+        let version = writing.version_column.map(|index| row.version(writing.schema, index)).transpose()?;
         let rules = self.rules;
         let (range, chunk) = self.open_chunk(hash, writing.lsn);
         let position = chunk.push_key(writing.lsn, key, version);
-        let place = RowPointer::new(chunk.id.serial, position);
+        let place = RowPointer::new(chunk.id.serial, position, key);
         let pending = &mut writing.pending[range];
-        prefetch(&row[..row.len().min(256)]);
-        pending.rows.push(row::RowReader::new(row, chunk.column_types.len())?);
-        pending.most_bytes += chunk.most_bytes(row);
-        if pending.rows.len() == ROWS_AT_ONCE || chunk.is_full(rules, pending.most_bytes) {
+        pending.push(row, chunk)?;
+        if pending.is_full() || chunk.is_full(rules, pending.most_bytes) {
             pending.flush(chunk)?;
-            self.seal_if_full(writing, range, place.serial());
+            writing.filled = chunk.is_full(rules, 0).then_some(range);
         }
         Ok(place)
     }
@@ -223,7 +231,7 @@ impl DeltaTablet {
     ) -> RowPointer {
         let (range, chunk) = self.open_chunk(hash, writing.lsn);
         let version = writing.version_column.map(|index| as_version(values[index]));
-        let place = RowPointer::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version));
+        let place = RowPointer::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version), key);
         chunk.push_values(values);
         self.seal_if_full(writing, range, place.serial());
         place
@@ -257,7 +265,7 @@ impl DeltaTablet {
     }
 
     fn flush_pending(&mut self, writing: &mut WriteState<'_>) -> Result<()> {
-        for (range, pending) in writing.pending.iter_mut().enumerate().filter(|(_, pending)| !pending.rows.is_empty()) {
+        for (range, pending) in writing.pending.iter_mut().enumerate().filter(|(_, pending)| !pending.is_empty()) {
             let serial = self.split_ranges[range].1.expect("only an open chunk has pending rows");
             pending.flush(self.chunk_mut(serial))?;
         }
@@ -323,19 +331,20 @@ impl DeltaTablet {
                 let row = chunk.row(position, writing.schema)?;
                 let hash = KeyHash::of(key);
                 let new = self.append_values(writing, hash, key, &Vec::from_iter(row.iter().map(Value::as_datum)));
-                self.keys.update(hash, Some(RowPointer::new(serial, position)), Some(new));
+                self.keys.update(hash, Some(RowPointer::new(serial, position, key)), Some(new));
             }
         }
         Ok(())
     }
 }
 
-impl PendingRows<'_> {
-    fn flush(&mut self, chunk: &mut Chunk) -> Result<()> {
-        chunk.push_rows(&mut self.rows)?;
-        self.rows.clear();
-        self.most_bytes = 0;
-        Ok(())
+/// Gives a partial update's row the old values of the columns that it does not name. `old` is empty if the key had no row.
+pub(super) fn merge_onto<'a>(old: &'a [Value], named: &[u8], new: &mut [Datum<'a>]) {
+    for (index, value) in old.iter().enumerate() {
+        let is_named = named.get(index / 8).is_some_and(|bits| bits & (1 << (index % 8)) != 0);
+        if !is_named {
+            new[index] = value.as_datum();
+        }
     }
 }
 

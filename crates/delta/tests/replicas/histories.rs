@@ -15,6 +15,7 @@ use silt_delta::{ChangeStamp, DeadRowsPart, DeltaSettings, Location, PartDeaths,
 use silt_host::Disk;
 use silt_log::{Alteration, CheckpointState, CommitRequest, Ddl, JobPlan, Maintenance, Op, StagingId};
 use silt_part::Vector;
+use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::table::{Rows, Table, Write, chunk_rows, key};
@@ -49,6 +50,7 @@ struct History {
     jobs: Vec<(Arc<Catalog>, Arc<Job>)>,
     begun_checkpoint: Option<CheckpointState>,
     intervals_checked: u64,
+    peeks_checked: u64,
 }
 
 #[test]
@@ -63,7 +65,7 @@ fn replicas_agree_with_a_map_and_with_each_other() {
                 history.step().await;
             }
             history.check_latest().await;
-            assert!(history.intervals_checked > 0);
+            assert!(history.intervals_checked > 0 && history.peeks_checked > 0);
         });
     }
 }
@@ -85,6 +87,7 @@ impl History {
             spill_cache_bytes: either(0, 1 << 20),
             queue_bytes: either(1, 1 << 20),
             pack_bytes: either(200, 1 << 20),
+            merge_indexes_ratio: 0.0,
             ..DeltaSettings::default()
         };
         let (tablets, keys) = (either(1, 2) as u32, either(12, 80) as u32);
@@ -99,6 +102,7 @@ impl History {
             jobs: Vec::new(),
             begun_checkpoint: None,
             intervals_checked: 0,
+            peeks_checked: 0,
         }
     }
 
@@ -303,19 +307,26 @@ impl History {
         Arc::make_mut(&mut narrow.tablets[&tablet]).replicas = vec![replica.clone()];
         Arc::make_mut(&mut narrow.tables[&entry.table]).tablets = [(entry.hashes.first, tablet)].into_iter().collect();
 
-        let view = client.describe(&narrow, entry.table, *at, &[]).await?.remove(0);
+        // The peek begins first, so it often finds writes that are still deferred, or are behind a swap.
+        let is_here = |key: &Bytes| entry.hashes.contains(silt_core::KeyHash::of(key));
+        let keys = Vec::from_iter((0..self.keys).map(key).filter(is_here));
+        let peek = timeout(Duration::from_millis(50), self.table.peek(&self.cluster, (&narrow, *at), &keys));
+        let (peeked, views) = tokio::join!(peek, client.describe(&narrow, entry.table, *at, &[]));
+        if let Ok(Ok(peeked)) = peeked {
+            assert_eq!(peeked, rows.clone().into_iter().filter(|(key, _)| is_here(key)).collect(), "{replica} at {at}");
+            self.peeks_checked += 1;
+        }
+        let view = views?.remove(0);
         let live = self.table.read(&self.cluster, (&narrow, *at), &view, &Vec::from_iter(entry.files.values())).await?;
         let columns = &catalog.tables[&entry.table].schema.columns;
         let as_of_now = |row: &crate::table::Row| {
             columns.iter().map(|column| (column.id, row.get(&column.id).unwrap_or(&column.backfill).clone())).collect()
         };
-        let is_here = |key: &Bytes| entry.hashes.contains(silt_core::KeyHash::of(key));
         let found = Rows::from_iter(live.iter().map(|(key, (_, row))| (key.clone(), as_of_now(row))));
         assert_eq!(found, rows.clone().into_iter().filter(|(key, _)| is_here(key)).collect(), "{replica} at {at}");
 
         let places = Vec::from_iter(live.values().map(|(location, _)| *location));
         assert_eq!(*locations.entry(tablet).or_insert(places.clone()), places, "{replica} at {at}");
-        let keys = Vec::from_iter((0..self.keys).map(key).filter(is_here));
         let expected = Vec::from_iter(keys.iter().map(|key| Some(live.get(key)?.0)));
         assert_eq!(client.locate(&narrow, entry.table, &keys, *at).await?, expected, "{replica} at {at}");
         Ok(())

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod histories;
+mod peeks;
 mod table;
 
 use std::ops::Range;

@@ -12,7 +12,7 @@ use silt_core::{
     ColumnId, ColumnType, Epoch, Extent, FileId, KeyHash, Lsn, ObjectName, PartId, Position, Result, Schema, TableId,
     TabletId, Value, key, object::Publisher, row,
 };
-use silt_delta::{ChunkView, Fetched, Location, TabletView, Want};
+use silt_delta::{ChunkView, Fetched, Location, PeekedRow, TabletView, Want};
 use silt_log::{CommitRequest, Ddl};
 use silt_part::index::{Entry, IndexReader, IndexWriter};
 use silt_part::{DeleteBitmap, Vector};
@@ -147,6 +147,25 @@ impl Table {
         Ok(live)
     }
 
+    /// The rows of these keys, with every column of the catalog's schema, as a peek finds them.
+    pub async fn peek(&self, cluster: &Cluster, (catalog, at): (&Catalog, Lsn), keys: &[Bytes]) -> Result<Rows> {
+        let table = &catalog.tables[&self.id];
+        let columns = &table.schema.columns;
+        let whole = |peeked| match peeked {
+            PeekedRow::Values(values) => columns.iter().map(|column| column.id).zip(values).collect::<Row>(),
+            PeekedRow::InFile { file, position, .. } => {
+                assert!(catalog.tablets_of(table).any(|tablet| tablet.files.contains_key(&file)), "{file} is retired");
+                let row = &self.files[&file][position.0 as usize];
+                columns
+                    .iter()
+                    .map(|column| (column.id, row.get(&column.id).unwrap_or(&column.backfill).clone()))
+                    .collect()
+            }
+        };
+        let found = cluster.client.peek(catalog, table, keys, at).await?;
+        Ok(keys.iter().zip(found).filter_map(|(key, row)| Some((key.clone(), whole(row?)))).collect())
+    }
+
     /// `catalog` is that of the job's start. Publishes bitmaps for all other files, if `publish`.
     pub async fn run_job(
         &mut self,
@@ -205,6 +224,7 @@ impl Table {
                 index,
                 columns,
                 bitmap: None,
+                sorted_by: Vec::new(),
             };
             output.files.push(Arc::new(file));
             self.files.insert(id, rows);

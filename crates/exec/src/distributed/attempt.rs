@@ -311,9 +311,11 @@ impl EnteredAttempt {
             () = self.result.until_other_than(self.racer) => return Ok(AttemptOutcome::Yielded),
             outcome = work => match outcome {
                 Ok(()) if self.result.claim(self.racer) => {
-                    // Stages end by themselves. A gather's task does not if some of its rows were not wanted.
+                    // A gather's task does not end if some of its rows were not wanted. Stages end by themselves, but
+                    // their workers have yet to tell what they cost. Those whose metrics are awaited are left alone.
                     let plan = self.attempt.plan.clone();
-                    self.attempt.is_under_way = !plan.is::<DistributedExec>() && !state.busy_workers().is_empty();
+                    let awaits_metrics = state.with_metrics && plan.is::<DistributedExec>();
+                    self.attempt.is_under_way = !awaits_metrics && !state.busy_workers().is_empty();
                     return Ok(AttemptOutcome::Complete(plan));
                 }
                 Ok(()) => return Ok(AttemptOutcome::Yielded),
@@ -388,7 +390,9 @@ impl EnteredAttempt {
         let renew = |worker: Arc<Member>| async move {
             let answer = node.host.rpc.call(&worker.rpc, &renewal, timeout).await;
             let is_lost = answer.is_err();
-            progress.hear_from(&worker.name, answer.ok().flatten());
+            let (report, cost) = answer.unwrap_or_default();
+            state.settings.note_cost(cost);
+            progress.hear_from(&worker.name, report);
             is_lost.then(|| worker.name.clone())
         };
         let workers = state.busy_workers();
@@ -407,6 +411,7 @@ impl Drop for Attempt {
             return;
         }
         let node = self.state.distribution.0.clone();
+        let settings = self.state.settings.clone();
         let workers = self.state.busy_workers();
         let end = LeaseUpdate { query: self.state.query, attempt: self.state.id, is_wanted: false };
         node.leases.update(end);
@@ -414,7 +419,7 @@ impl Drop for Attempt {
         self.state.distribution.0.network.spawn(async move {
             let calls =
                 workers.iter().map(|worker| node.host.rpc.call(&worker.rpc, &end, HEARTBEAT_TIMEOUT)).collect_vec();
-            join_all(calls).await;
+            join_all(calls).await.into_iter().flatten().for_each(|(_, cost)| settings.note_cost(cost));
         });
     }
 }

@@ -28,7 +28,7 @@ use super::assignment::Assignment;
 use super::task_root::TaskRootExec;
 use super::top_groups::{HeadsExec, Ranking};
 use crate::sorts::ExternalSortExec;
-use crate::windows::CountedWindowExec;
+use crate::windows::{CountedWindowExec, LeadersExec, WantedPlaces};
 
 #[derive(Debug)]
 pub struct Codec {
@@ -67,6 +67,8 @@ pub(super) enum Operator {
     KnownOrder(Option<Vec<u8>>),
     /// It is encoded as the same sort of no rows.
     ExternalSort(Vec<u8>),
+    /// Its order is encoded as a sort of no rows.
+    Leaders(Vec<u8>, WantedPlaces),
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -100,6 +102,9 @@ impl PhysicalExtensionCodec for Codec {
         } else if let Some(sort) = node.downcast_ref::<ExternalSortExec>() {
             let sort = sort.describe(Arc::new(EmptyExec::new(node.schema())));
             Operator::ExternalSort(physical_plan_to_bytes_with_extension_codec(Arc::new(sort), self)?.into())
+        } else if let Some(leaders) = node.downcast_ref::<LeadersExec>() {
+            let sort = SortExec::new(leaders.order.clone(), Arc::new(EmptyExec::new(node.schema())));
+            Operator::Leaders(physical_plan_to_bytes_with_extension_codec(Arc::new(sort), self)?.into(), leaders.places)
         } else {
             return not_impl_err!("{} cannot be sent to another node", node.name());
         };
@@ -136,6 +141,12 @@ impl PhysicalExtensionCodec for Codec {
                     physical_plan_from_bytes_with_extension_codec(&sort, context, self)?.downcast_ref() =>
             {
                 Ok(ExternalSortExec::like(sort, input.clone()))
+            }
+            (Ok(Operator::Leaders(sort, places)), [input])
+                if let Some(sort) =
+                    physical_plan_from_bytes_with_extension_codec(&sort, context, self)?.downcast_ref::<SortExec>() =>
+            {
+                Ok(LeadersExec::over(input.clone(), sort.expr().clone(), places))
             }
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
         }

@@ -3,6 +3,7 @@
 //! Queries and the upkeep of rollups share it, so what either learns of a lost node spares the other a wait.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -28,6 +29,16 @@ pub enum CallPatience {
     /// Tens of milliseconds, for small work that a query is waiting for.
     UntilSilent,
     UntilLost,
+}
+
+/// How near a node of the pool is to serving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Attendance {
+    /// It cannot be reached but keeps its place in a roster, or it has started and has no place yet.
+    Awaited,
+    /// It has a place and is running, but no queries are routed to it.
+    Loading,
+    Serving,
 }
 
 /// Cheap to clone.
@@ -125,14 +136,29 @@ impl Fleet {
         if is_replaceable { CallPatience::UntilSilent } else { CallPatience::UntilLost }
     }
 
-    /// The serving nodes of all groups, from the one for which `key` hashes highest. All nodes agree on the order of any two.
-    pub fn ranked(&self, key: u64) -> Vec<Arc<Member>> {
-        let placement = self.placement();
-        let members = placement.groups().iter().flat_map(|group| group.members()).cloned();
-        members
-            .sorted_by_cached_key(|member| Reverse(rank(key, &member.name)))
-            .dedup_by(|a, b| a.name == b.name)
-            .collect()
+    /// The nodes that the pool has or is about to have, from the one for which `key` hashes highest. All nodes agree on the order of any two.
+    pub fn ranked(&self, key: u64) -> Vec<(Arc<Member>, Attendance)> {
+        let (placement, catalog) = (self.placement(), self.0.reader.latest_catalog());
+        let pool = catalog.pool(&self.0.me.pool);
+        let serving = placement.groups().iter().flat_map(|group| group.members());
+        let serving: BTreeSet<_> = serving.map(|member| &member.name).collect();
+        let attendance = |member: &Member| {
+            if serving.contains(&member.name) {
+                return Some(Attendance::Serving);
+            }
+            let has_place = pool.rosters.groups.iter().any(|group| group.latest().has(&member.name));
+            let is_running = matches!(member.state, MemberState::Starting | MemberState::Up);
+            let is_reached = || {
+                self.0.detector.condition(&member.name) != WorkerCondition::Lost
+                    && !stages::is_misplaced(member, &self.0.me)
+            };
+            if has_place && is_running && is_reached() {
+                return Some(Attendance::Loading);
+            }
+            (has_place || is_running).then_some(Attendance::Awaited)
+        };
+        let members = pool.members().filter_map(|member| Some((member.clone(), attendance(member)?)));
+        members.sorted_by_cached_key(|(member, _)| Reverse(rank(key, &member.name))).collect()
     }
 
     /// The node above this one in a tree of two levels: the first for `key` in its group, and above that the first of all. It

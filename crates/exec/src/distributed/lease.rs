@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::receipt::QueryCost;
 use crate::runtime::{ProgressReport, QueryId};
 
 const TERM: Duration = Duration::from_secs(5);
@@ -31,7 +32,7 @@ pub struct AttemptId(pub u64);
 pub struct TaskId(pub u64);
 
 /// The coordinator's heartbeat. It renews the attempt's lease if `is_wanted`, and otherwise ends it. The worker answers
-/// with how the query is doing there, if it still has some of its work.
+/// with how the query is doing there, if it still has some of its work, and with what it has cost since it last said.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LeaseUpdate {
     pub query: QueryId,
@@ -41,7 +42,7 @@ pub struct LeaseUpdate {
 
 impl Request for LeaseUpdate {
     const METHOD: &'static str = "query.keep";
-    type Reply = Option<ProgressReport>;
+    type Reply = (Option<ProgressReport>, QueryCost);
 }
 
 /// A task finds its lease among the extensions of its session.

@@ -24,8 +24,8 @@ const TASKS_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_POLL: Duration = Duration::from_millis(100);
 
 impl Distribution {
-    /// Loads this node's share whenever the rosters enlarge it, until the future is dropped. After `load_timeout` it
-    /// reports a share as loaded, and leaves the rest for queries to fetch.
+    /// Loads this node's share whenever the rosters enlarge it, until the future is dropped. After `load_timeout`, and once
+    /// its memory has stopped filling, it reports a share as loaded, and leaves the rest for queries to fetch.
     pub async fn follow_rosters(&self, load_timeout: Duration) -> Infallible {
         let mut catalogs = self.0.reader.watch_catalog();
         let mut loaded: Vec<Roster> = Vec::new();
@@ -37,12 +37,14 @@ impl Distribution {
             if !listed.iter().all(|roster| loaded.iter().any(|old| old.covers(roster))) {
                 let deadline = *deadline.get_or_insert_with(|| Instant::now() + load_timeout);
                 tokio::select! {
-                    outcome = timeout_at(deadline, self.load_share(&catalog)) => if outcome.is_err() {
+                    () = self.load_share(&catalog) => {}
+                    () = self.0.warming.until_overdue(deadline, self.0.reader.elastic_cache()) => {
                         tracing::warn!("could not load this node's share in time, and will serve it partly cold");
-                    },
+                    }
                     () = until(&mut catalogs, |now| self.own_rosters(now) != listed) => continue,
                 }
             }
+            self.0.warming.is_filling.store(false, Ordering::Relaxed);
             loaded.clone_from(&listed);
             // Leavers take their caches with them, so the loss of one more node would leave its blocks in none. A joiner does not
             // wait for this, since clients are waiting for it.
@@ -74,7 +76,8 @@ impl Distribution {
 
     pub fn cache_report(&self, memory_bytes: u64) -> CacheReport {
         let loaded = self.0.loaded_version.load(Ordering::Relaxed);
-        CacheReport { memory_bytes, working_set_bytes: self.working_set_bytes(), loaded }
+        let is_filling = self.0.warming.is_filling.load(Ordering::Relaxed);
+        CacheReport { memory_bytes, working_set_bytes: self.working_set_bytes(), loaded, is_filling }
     }
 
     /// Waits until no roster routes queries to this node, or no other node of its pool is left to take its work. The node must be

@@ -73,7 +73,7 @@ use self::attempt::AttemptState;
 pub use self::attempt::{Attempt, AttemptOutcome, FailedAttempt, ResultRace};
 use self::balancing::{Balancer, GroupLoad};
 use self::codec::{Codec, DividedScan};
-pub use self::fleet::{CallPatience, Fleet};
+pub use self::fleet::{Attendance, CallPatience, Fleet};
 use self::gather::{GatherExec, PendingPages};
 use self::hedging::{FailureDetector, HedgeBudget, WorkerCondition};
 use self::lease::{AttemptId, LeaseUpdate, Leases};
@@ -135,7 +135,8 @@ impl Distribution {
         let channels = Channels::new(network.clone());
         routes.on(&(leases.clone(), sessions.clone()), |(leases, sessions), update: LeaseUpdate| async move {
             leases.update(update);
-            Ok(sessions.progress_of(update.query).map(|progress| progress.report()))
+            let report = sessions.progress_of(update.query).map(|progress| progress.report());
+            Ok((report, sessions.take_cost(update.query, !update.is_wanted)))
         });
         let ledger = sessions.ledger();
         reader.lend_to_peers(routes, warming.max_lent_bytes_per_second, move || ledger.saturation());
@@ -177,6 +178,10 @@ impl Distribution {
         this.0.reader.borrow_from_holders(move |part, block| {
             weak.upgrade().map(Self).map_or(Vec::new(), |this| this.placement().lenders(part, block, &this.0.me.name))
         });
+        let me = this.0.me.clone();
+        this.0
+            .reader
+            .keep_tombstones_of(move |catalog| warming::blocks_with_tombstones(catalog.pool(&me.pool), &me.name));
         routes.on(&this, Self::run_assignment);
         routes.on(&this, Self::next_page);
         routes.on(&this, Self::drop_pages);

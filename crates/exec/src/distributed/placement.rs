@@ -57,14 +57,16 @@ impl Placement {
 
     /// The same for a fleet in which each block's second holder has it on its disk, if not in memory.
     pub fn with_disk_standby(pool: Pool<'_>) -> Self {
-        Self::doing_without_loaders_if(|group| group.has_every_block() || group.size() > 0 && group.absent() == 1, pool)
+        Self::doing_without_loaders_if(ServingGroup::has_a_holder_of_every_block, pool)
     }
 
     fn doing_without_loaders_if(is_enough: fn(&ServingGroup) -> bool, pool: Pool<'_>) -> Self {
+        let is_lone = pool.rosters.groups.iter().filter(|group| !group.serving.nodes.is_empty()).count() == 1;
         let group_of = |number, roster: &Roster, is_present: &dyn Fn(MemberState) -> bool| {
             let members = roster.nodes.iter().filter_map(|name| pool.member(name));
             let present = members.filter(|member| is_present(member.state));
-            let owners = Arc::new(Owners::new(roster, pool.catalog));
+            let owners = Owners::new(roster, pool.catalog);
+            let owners = Arc::new(if is_lone { owners.of_lone_group() } else { owners });
             let preferred = Vec::from_iter(owners.has_holders_apart().then(|| owners.clone()));
             ServingGroup {
                 number,
@@ -195,8 +197,13 @@ impl ServingGroup {
 
     /// Whether the nodes that are present have every block cached between them.
     pub fn has_every_block(&self) -> bool {
+        (self.has_second_holders || self.absent() == 0) && self.has_a_holder_of_every_block()
+    }
+
+    /// Whether each block's owner or second holder is present.
+    fn has_a_holder_of_every_block(&self) -> bool {
         let is_absent = |node: &NodeName| self.present.members().iter().all(|member| member.name != *node);
-        self.size() > 0 && (self.absent() < copies(self.has_second_holders) || self.owners.can_lose(is_absent))
+        self.size() > 0 && (self.absent() <= 1 || self.owners.can_lose(is_absent))
     }
 }
 

@@ -66,8 +66,10 @@ fn highest(stripe_hash: u64, seeds: &[u64]) -> Option<usize> {
 pub struct Owners {
     names: Vec<NodeName>,
     seeds: Vec<u64>,
-    /// A number for each node's zone. It is empty unless the roster has second holders and can put them in other zones.
+    /// A number for each node's zone. It is empty unless the roster can put second holders in other zones.
     zones: Vec<usize>,
+    /// Whether its second holders keep their stripes, in memory or on disk.
+    has_second_copies: bool,
 }
 
 impl Owners {
@@ -75,14 +77,21 @@ impl Owners {
         let names = &roster.nodes;
         let named = names.iter().map(|name| catalog.zone_of(name)).collect_vec();
         let first_in_zone = |node: usize| named[node].and_then(|zone| named.iter().position(|it| *it == Some(zone)));
-        let are_apart = roster.has_second_holders && !named.iter().all_equal();
+        let are_apart = !named.iter().all_equal();
         let zones = (0..names.len()).filter(|_| are_apart).map(|node| first_in_zone(node).unwrap_or(node));
-        Self { names: names.clone(), seeds: names.iter().map(seed_of).collect(), zones: zones.collect() }
+        let (seeds, has_second_copies) = (names.iter().map(seed_of).collect(), roster.has_second_holders);
+        Self { names: names.clone(), seeds, zones: zones.collect(), has_second_copies }
     }
 
-    /// Whether each stripe's second holder is in another zone than its owner.
+    /// For the roster of a pool's only replica group, whose second copies are on disk if they are not in memory.
+    #[must_use]
+    pub fn of_lone_group(self) -> Self {
+        Self { has_second_copies: true, ..self }
+    }
+
+    /// Whether each stripe has a second copy, in another zone than its owner.
     pub fn has_holders_apart(&self) -> bool {
-        !self.zones.is_empty()
+        self.has_second_copies && !self.zones.is_empty()
     }
 
     /// Whether zones ensure that no stripe has both of its holders among these nodes.

@@ -22,7 +22,7 @@ use silt_sql::cancel;
 use silt_sql::error::from_datafusion;
 
 use super::lease::Lease;
-use crate::runtime::execute_counted;
+use crate::runtime::{check_broadcasts, execute_counted};
 
 const ERROR_PREFIX: &str = "silt error: ";
 /// The library says this if a task's plan is ten seconds late, or if it has forgotten a task that was not read for ten minutes.
@@ -99,8 +99,8 @@ impl ExecutionPlan for TaskRootExec {
         let scope = cancel::Scope::current().or_when(move || held.as_ref().is_some_and(|lease| !lease.is_running()));
         let batches = scope.enter(|| execute_counted(&context, || self.input.execute(partition, context.clone())));
         let batches = batches.map_err(|error| encode_error(&decode_error(error)))?;
-        let batches = AssertUnwindSafe(batches).catch_unwind().map(|batch| match batch {
-            Ok(batch) => batch.map_err(decode_error),
+        let batches = AssertUnwindSafe(batches).catch_unwind().map(move |batch| match batch {
+            Ok(batch) => check_broadcasts(&context).and(batch.map_err(decode_error)),
             Err(_) => Err(Error::internal("a worker panicked")),
         });
         // Ending the stream drops everything below it. Scans yield between blocks, so this is seen at once.

@@ -11,7 +11,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -21,12 +23,13 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, File, Job, Member, MemberState, Pool, Roster};
 use silt_core::{JobId, NodeName, PartId, Result};
+use silt_host::memory::ElasticCache;
 use silt_host::{Flight, WeakFlight};
 use silt_log::WarmOutput;
-use silt_scan::reader::{Part, ReadPriority};
-use silt_scan::warming::{Holders, Loader, WhenFull};
+use silt_scan::reader::{OwnBlocks, Part, ReadPriority};
+use silt_scan::warming::{Holders, Loader, WhenFull, own_blocks};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Distribution;
 use super::placement::Share;
@@ -35,6 +38,9 @@ use super::routing::Owners;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const MAX_JOBS_AT_ONCE: usize = 32;
 const TOP_UPS_PER_FULL_ONE: u64 = 5;
+/// A cache that gains this much memory in this time is filling. A slower load is not worth waiting for.
+const FILLING_BYTES: u64 = 100 << 20;
+const FILLING_WINDOW: Duration = Duration::from_secs(5);
 
 pub(super) struct Warming {
     loader: Loader,
@@ -42,11 +48,26 @@ pub(super) struct Warming {
     share_loads: watch::Sender<usize>,
     /// The jobs whose files are being loaded. A node hears of a job both from the catalog and from its runner.
     jobs: Mutex<HashMap<JobId, WeakFlight<()>>>,
+    /// See [`silt_log::CacheReport::is_filling`].
+    pub is_filling: AtomicBool,
 }
 
 impl Warming {
     pub fn new(loader: Loader) -> Self {
-        Self { loader, share_loads: watch::Sender::new(0), jobs: Mutex::default() }
+        Self { loader, share_loads: watch::Sender::new(0), jobs: Mutex::default(), is_filling: AtomicBool::new(false) }
+    }
+
+    /// Returns when a load has had its time: at the deadline, or once the cache has stopped filling if that is later. The hottest blocks
+    /// come first, so they are then in, however large the node is.
+    pub async fn until_overdue(&self, deadline: Instant, cache: Box<dyn ElasticCache>) {
+        loop {
+            let (before_bytes, next) = (cache.used_bytes(), Instant::now() + FILLING_WINDOW);
+            if deadline < next && !self.is_filling.load(Ordering::Relaxed) {
+                return sleep_until(deadline).await;
+            }
+            sleep_until(next).await;
+            self.is_filling.store(cache.used_bytes() >= before_bytes + FILLING_BYTES, Ordering::Relaxed);
+        }
     }
 }
 
@@ -68,6 +89,7 @@ impl Drop for ShareLoad<'_> {
 
 /// The holders of each block under every roster of one pool, both serving and next.
 struct RosterHolders {
+    version: u64,
     share: Share,
     /// Each roster, and how many of its nodes hold each block.
     rosters: Vec<(Owners, usize)>,
@@ -82,6 +104,7 @@ impl RosterHolders {
         let running = pool.members().filter(|member| member.state != MemberState::Down);
         Self {
             only_copy: only_copy(pool.rosters.groups.iter().map(|group| &group.serving), pool.catalog),
+            version: pool.rosters.version,
             share: Share::of(node, pool),
             rosters: rosters
                 .map(|it| (Owners::new(it, pool.catalog), 1 + usize::from(it.has_second_holders)))
@@ -104,6 +127,10 @@ pub(super) fn is_shrinking(pool: Pool<'_>) -> bool {
 }
 
 impl Holders for RosterHolders {
+    fn version(&self) -> u64 {
+        self.version
+    }
+
     fn includes_this_node(&self, part: &Part, block: u32) -> bool {
         self.share.holds(part, block)
     }
@@ -153,7 +180,7 @@ impl Distribution {
         let load = async {
             let mut held_before = None;
             loop {
-                let found = loader.load_disk_standby(&holders).await?;
+                let found = loader.load_next_disk_standby(&holders).await?;
                 if found.missing_bytes <= found.held_bytes / 16 || held_before >= Some(found.held_bytes) {
                     self.0.fleet.note_disk_standby(found.is_mostly_loaded());
                     return loader.load_changes_of_big_tables(&holders).await;
@@ -278,7 +305,8 @@ impl Distribution {
             published.filter_map(|(id, bitmap)| Part::of_file(tablet.id, tablet.files.get(id)?, bitmap.dead));
         let published = published.map(Arc::new).collect_vec();
         let context = reader.prefetch_context(job.begun).with_priority(ReadPriority::NewFile);
-        tokio::try_join!(self.load_job(&job, output.files.clone()).wait(), context.tombstones(&published)).map(drop)
+        tokio::try_join!(self.load_job(&job, output.files.clone()).wait(), context.follow_tombstones(&published))
+            .map(drop)
     }
 
     /// Joins the load of a job's files, or starts it.
@@ -305,6 +333,17 @@ fn owned_files<'a>(pool: Pool<'_>, node: &'a NodeName) -> impl Fn(&Part) -> bool
     let serving = pool.rosters.groups.iter().map(|group| &group.serving).filter(|roster| roster.has(node));
     let rosters = serving.map(|roster| Owners::new(roster, pool.catalog)).collect_vec();
     move |part| rosters.iter().any(|owners| owners.holders(part, 0).next() == Some(node))
+}
+
+/// The blocks of which the node is the owner or the second holder under any roster, whether it has them in memory or on disk.
+pub(super) fn blocks_with_tombstones(pool: Pool<'_>, node: &NodeName) -> OwnBlocks {
+    let rosters = pool.rosters.listing(node).map(|roster| Owners::new(roster, pool.catalog)).collect_vec();
+    // A block's second holder depends on the zones too.
+    let zones = pool.rosters.listing(node).flat_map(|it| &it.nodes).map(|it| pool.catalog.zone_of(it)).collect_vec();
+    let version = BuildHasherDefault::<DefaultHasher>::default().hash_one((pool.rosters.version, zones));
+    let node = node.clone();
+    let holds = move |part: &Part, block| rosters.iter().any(|owners| owners.holders(part, block).contains(&node));
+    own_blocks(pool.catalog, version, holds)
 }
 
 /// The files that were announced between two catalogs. A job may have been swapped in without our seeing it announce.

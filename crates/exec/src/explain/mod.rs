@@ -10,6 +10,7 @@ mod text;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::metrics::MetricValue;
@@ -92,6 +93,14 @@ impl ShownOperator {
     /// each operator, and may add the parts of the plan that ran on other nodes.
     pub fn of(plan: &dyn ExecutionPlan, has_run: bool, complete: &dyn Fn(&dyn ExecutionPlan, &mut Self)) -> Vec<Self> {
         Self::build(plan, has_run, complete, &mut Vec::new())
+    }
+
+    /// The tree of a logical plan, which has no figures.
+    pub fn of_logical(plan: &LogicalPlan) -> Self {
+        let line = plan.display().to_string();
+        let (name, detail) = line.split_once(": ").unwrap_or((&line, ""));
+        let inputs = plan.inputs().into_iter().map(Self::of_logical).collect();
+        Self { name: name.to_owned(), detail: detail.to_owned(), inputs, ..Self::default() }
     }
 
     fn build(

@@ -1,4 +1,4 @@
-//! Runs a join's input first if a `LIMIT` keeps it to a few rows, and puts those rows in its place.
+//! Runs a join's input first if a `LIMIT`, or an aggregate without groups, keeps it to a few rows, and puts those rows in its place.
 //!
 //! "The latest hundred orders, and their players" has a small side whose keys should narrow the other. But a limit need not
 //! choose the same rows twice, so it cannot be run once for its keys and again for the join. As a list of values, it can.
@@ -16,7 +16,7 @@ use silt_sql::plan_walk::Walk;
 use tokio::sync::mpsc;
 
 use super::scans::Scan;
-use super::transfer::{KeyScanner, transfer};
+use super::transfer::KeyScanner;
 
 /// The most values, in all its rows and columns, that an input may have.
 const MOST_VALUES: usize = 1 << 14;
@@ -31,7 +31,7 @@ pub async fn run_limited_inputs(
     for (input, other_side) in limited_inputs(plan).map_err(from_datafusion)? {
         // An input that fails is left in place, where it fails the query only if its rows are needed.
         if (is_forced || has_large_scan(other_side).await?)
-            && let Some(values) = values_of(input, is_forced, runner).await
+            && let Some(values) = values_of(input, runner).await
         {
             found.insert(Arc::as_ptr(input).addr(), Arc::new(values));
         }
@@ -60,7 +60,7 @@ fn limited_inputs(plan: &LogicalPlan) -> datafusion::common::Result<Vec<(&Arc<Lo
             return Ok(TreeNodeRecursion::Jump);
         }
         if let LogicalPlan::Join(join) = node
-            && !join.on.is_empty()
+            && (!join.on.is_empty() || join.filter.is_some())
         {
             let sides = [(&join.left, &*join.right), (&join.right, &*join.left)];
             inputs.extend(sides.into_iter().filter(|(side, _)| can_be_listed(side)));
@@ -83,6 +83,7 @@ fn most_rows(plan: &LogicalPlan) -> Option<usize> {
     match plan {
         LogicalPlan::Limit(limit) if let Ok(FetchType::Literal(rows)) = limit.get_fetch_type() => rows,
         LogicalPlan::Sort(sort) => sort.fetch,
+        LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty() => Some(1),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) => {
             most_rows(plan.inputs()[0])
         }
@@ -90,7 +91,7 @@ fn most_rows(plan: &LogicalPlan) -> Option<usize> {
     }
 }
 
-async fn has_large_scan(plan: &LogicalPlan) -> Result<bool> {
+pub(crate) async fn has_large_scan(plan: &LogicalPlan) -> Result<bool> {
     let mut pending = vec![plan];
     while let Some(node) = pending.pop() {
         if Scan::of(node).await?.is_some_and(|scan| scan.is_large()) {
@@ -101,23 +102,36 @@ async fn has_large_scan(plan: &LogicalPlan) -> Result<bool> {
     Ok(false)
 }
 
-async fn values_of(input: &LogicalPlan, is_forced: bool, runner: &impl KeyScanner) -> Option<LogicalPlan> {
-    let narrowed = transfer(input.clone(), is_forced, runner).await.ok()?;
-    let (sender, mut batches) = mpsc::channel::<RecordBatch>(1);
-    let read = async move {
-        let mut values = Vec::new();
-        while let Some(batch) = batches.recv().await {
-            for row in 0..batch.num_rows() {
-                let row = batch.columns().iter().map(|column| ScalarValue::try_from_array(column, row).map(lit).ok());
-                values.push(row.collect::<Option<Vec<_>>>()?);
-            }
-        }
-        Some(values)
-    };
-    let (ran, values) = tokio::join!(runner.run(narrowed, sender), read);
-    let (values, schema) = (values.filter(|_| ran.is_ok())?, input.schema().clone());
+async fn values_of(input: &LogicalPlan, runner: &impl KeyScanner) -> Option<LogicalPlan> {
+    let rows = rows_of(runner.narrow(input.clone()).await.ok()?, MOST_VALUES, runner).await?;
+    let (values, schema) =
+        (Vec::from_iter(rows.into_iter().map(|row| row.into_iter().map(lit).collect())), input.schema().clone());
     Some(match values.is_empty() {
         true => LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema }),
         false => LogicalPlan::Values(Values { schema, values }),
     })
+}
+
+/// Runs a plan. Returns `None` if it fails, or has more than `most_rows`.
+pub(crate) async fn rows_of(
+    plan: LogicalPlan,
+    most_rows: usize,
+    runner: &impl KeyScanner,
+) -> Option<Vec<Vec<ScalarValue>>> {
+    let (sender, mut batches) = mpsc::channel::<RecordBatch>(1);
+    let read = async move {
+        let mut rows = Vec::new();
+        while let Some(batch) = batches.recv().await {
+            if rows.len() + batch.num_rows() > most_rows {
+                return None;
+            }
+            for row in 0..batch.num_rows() {
+                let row = batch.columns().iter().map(|column| ScalarValue::try_from_array(column, row).ok());
+                rows.push(row.collect::<Option<Vec<_>>>()?);
+            }
+        }
+        Some(rows)
+    };
+    let (ran, rows) = tokio::join!(runner.run(plan, sender), read);
+    rows.filter(|_| ran.is_ok())
 }

@@ -23,5 +23,7 @@ mod sides;
 mod transfer;
 
 pub use self::limited::run_limited_inputs;
+pub(crate) use self::limited::{has_large_scan, rows_of};
+pub(crate) use self::partners::is_steady;
 pub use self::sides::{ChooseSides, JoinOptions};
 pub use self::transfer::{KeyScanner, transfer};

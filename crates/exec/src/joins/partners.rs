@@ -213,7 +213,7 @@ impl Lineage {
 }
 
 /// Whether it gives the same rows each time. A sum of floats, or a limit, depends on the order in which they come.
-fn is_steady(plan: &LogicalPlan) -> bool {
+pub(crate) fn is_steady(plan: &LogicalPlan) -> bool {
     let is_exact = |call: &Expr| match call.clone().unalias() {
         Expr::AggregateFunction(call) => ["count", "sum", "avg", "min", "max"].contains(&call.func.name()),
         _ => false,
@@ -224,7 +224,10 @@ fn is_steady(plan: &LogicalPlan) -> bool {
                 let has_floats = totals.schema.fields().iter().any(|field| field.data_type().is_floating());
                 !has_floats && totals.aggr_expr.iter().all(is_exact)
             }
-            LogicalPlan::TableScan(_) | LogicalPlan::Filter(_) | LogicalPlan::Join(_) => true,
+            LogicalPlan::TableScan(_)
+            | LogicalPlan::Filter(_)
+            | LogicalPlan::Join(_)
+            | LogicalPlan::EmptyRelation(_) => true,
             _ => matches!(node, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Values(_)),
         };
         Ok(!is_known || node.expressions().iter().any(Expr::is_volatile))

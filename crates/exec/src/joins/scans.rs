@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::ArrayRef;
 use datafusion::datasource::{provider_as_source, source_as_provider};
-use datafusion::logical_expr::{LogicalPlan, TableScan};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use itertools::Itertools;
 use silt_core::Result;
 use silt_scan::leaf::{KeyFilter, ScanSpec, SiltTable};
@@ -70,6 +70,20 @@ impl<'a> Scan<'a> {
         Some(())
     }
 
+    pub fn is_ordered_by(&self, column: usize) -> bool {
+        self.table.is_ordered_by(self.name_of(column))
+    }
+
+    /// Whether the rows that pass its own filters are likely to lie together.
+    pub fn is_filtered_in_order(&self) -> bool {
+        self.node.filters.iter().flat_map(Expr::column_refs).any(|column| self.table.is_ordered_by(&column.name))
+    }
+
+    /// Whether the ranges of these integers leave out half of the column's span, or more.
+    pub fn is_pruned_by(&self, column: usize, keys: &KeyFilter) -> bool {
+        self.table.span_of(self.name_of(column)).is_some_and(|span| keys.covered() <= span / 2)
+    }
+
     pub fn is_filtered(&self) -> bool {
         !self.node.filters.is_empty() || !self.key_filters.is_empty() || self.spec.is_lookup()
     }
@@ -81,10 +95,13 @@ impl<'a> Scan<'a> {
         self.counted.unwrap_or((self.spec.live_rows() as f64 * fraction) as u64)
     }
 
-    pub fn narrowed(&self) -> LogicalPlan {
+    /// Unless it `has_estimate`, the plan's joins choose their sides as if it had no key filters.
+    pub fn narrowed(&self, has_estimate: bool) -> LogicalPlan {
         let tightest_first = self.key_filters.iter().sorted_by(|a, b| a.fraction.total_cmp(&b.fraction));
         let filters = tightest_first.map(|it| (self.name_of(it.column).to_owned(), it.keys.clone()));
-        let source = provider_as_source(Arc::new(self.table.narrowed(filters.collect(), self.expected_rows())));
+        let source = provider_as_source(Arc::new(
+            self.table.narrowed(filters.collect(), has_estimate.then(|| self.expected_rows())),
+        ));
         LogicalPlan::TableScan(TableScan { source, ..self.node.clone() })
     }
 }

@@ -35,10 +35,12 @@ const SHRINKAGE: u64 = 4;
 const UNKNOWN_ROWS: u64 = 1000;
 
 extensions_options! {
-    /// Carries the session's `silt.join_sides` to [`ChooseSides`], which sees only DataFusion's options.
+    /// Carries the query's settings to [`ChooseSides`], which sees only DataFusion's options.
     pub struct JoinOptions {
         /// Whether to build on the larger side. It is for testing what a bad estimate costs.
         pub worst_sides: bool, default = false
+        /// Whether to collect only the small tables that each node reads for itself.
+        pub shuffles: bool, default = false
     }
 }
 
@@ -60,12 +62,12 @@ impl PhysicalOptimizerRule for ChooseSides {
     }
 
     fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
-        let wants_worst = options.extensions.get::<JoinOptions>().is_some_and(|joins| joins.worst_sides);
-        plan.transform_up(|node| choose_sides(node, wants_worst)).data()
+        let joins = options.extensions.get::<JoinOptions>().cloned().unwrap_or_default();
+        plan.transform_up(|node| choose_sides(node, &joins)).data()
     }
 }
 
-fn choose_sides(plan: Plan, wants_worst: bool) -> Result<Transformed<Plan>> {
+fn choose_sides(plan: Plan, options: &JoinOptions) -> Result<Transformed<Plan>> {
     let Some(join) = plan.downcast_ref::<HashJoinExec>().filter(|join| !join.null_aware) else {
         return Ok(Transformed::no(plan));
     };
@@ -73,7 +75,7 @@ fn choose_sides(plan: Plan, wants_worst: bool) -> Result<Transformed<Plan>> {
     let right = estimated_rows(join.right());
     let has_transfer = plan.exists(|node| Ok(rows_after_transfer(node).is_some()))?;
     let prefers_right = match direct_side(join).filter(|_| !has_transfer) {
-        _ if wants_worst => right > left,
+        _ if options.worst_sides => right > left,
         Some(JoinSide::Left) => right.saturating_mul(PLACED_PER_HASHED) < left,
         Some(_) => right < left.saturating_mul(PLACED_PER_HASHED),
         None => right < left,
@@ -86,7 +88,9 @@ fn choose_sides(plan: Plan, wants_worst: bool) -> Result<Transformed<Plan>> {
         true => (probed / SHUFFLES_PER_COLLECTION).clamp(ALWAYS_COLLECTED_ROWS, MOST_COLLECTED_ROWS),
         false => MOST_COLLECTED_ROWS,
     };
-    let mode = if built <= most_collected { PartitionMode::CollectLeft } else { PartitionMode::Partitioned };
+    let is_direct = || direct_side(join) == Some(if swaps { JoinSide::Right } else { JoinSide::Left });
+    let is_collected = built <= most_collected && (!options.shuffles || is_direct());
+    let mode = if is_collected { PartitionMode::CollectLeft } else { PartitionMode::Partitioned };
     Ok(Transformed::yes(match swaps {
         true => join.swap_inputs(mode)?,
         false => Arc::new(join.builder().with_partition_mode(mode).build()?),

@@ -13,10 +13,10 @@ use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use silt_core::Result;
-use silt_scan::leaf::KeyFilter;
+use silt_scan::leaf::{KeyFilter, MAX_KEYS, SCANS_PER_LOOK_UP};
 use silt_sql::error::from_datafusion;
 use silt_sql::plan_walk::Walk;
 use tokio::sync::mpsc;
@@ -31,16 +31,20 @@ const MOST_ROWS: u64 = 1 << 22;
 const USEFUL_FRACTION: f64 = 0.6;
 /// An input with no filter is run if it has at most one row for this many values that its partner may have.
 const VALUES_PER_KEY: u64 = 8;
-/// Finding a row by its key costs about as much as scanning this many.
-const SCANS_PER_LOOK_UP: u64 = 1 << 10;
+
 /// The keys of an input of up to this many rows are kept as they came, in case they can be looked up.
-const MOST_LISTED_ROWS: u64 = 1 << 12;
+const MOST_LISTED_ROWS: u64 = MAX_KEYS as u64;
 /// Scanning this many rows for their keys costs about as much as shuffling and joining one.
 const SCANS_PER_JOIN: u64 = 12;
+/// Keys that may not prune are found anyway if that reads one row for this many of their partner's.
+const SCANS_PER_GUESS: u64 = 64;
 
 pub trait KeyScanner: Sync {
     /// Sends the rows of an optimised plan, until nobody listens.
     fn run(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> impl Future<Output = Result<()>> + Send;
+
+    /// Does to a part of a plan all that is done to a whole one before it is run.
+    fn narrow(&self, plan: LogicalPlan) -> BoxFuture<'_, Result<LogicalPlan>>;
 
     /// An empty reservation in the query's memory.
     fn reservation(&self) -> MemoryReservation;
@@ -54,15 +58,18 @@ pub async fn transfer(plan: LogicalPlan, is_forced: bool, runner: &impl KeyScann
     }
     let scans = try_join_all(inputs.iter().map(|input| Scan::of(input.plan))).await?;
     let scans: HashMap<_, _> = scans.into_iter().enumerate().filter_map(|(at, scan)| Some((at, scan?))).collect();
-    let is_fused = !has_unfused_join && is_small_star(inputs.len(), &scans, &links);
-    if !is_forced && (is_fused || !scans.values().any(Scan::is_large)) {
+    let is_fused = !is_forced && !has_unfused_join && is_small_star(inputs.len(), &scans, &links);
+    if is_fused {
+        links.retain(|link| may_prune(&scans, link));
+    }
+    if !is_forced && (links.is_empty() || !scans.values().any(Scan::is_large)) {
         return Ok(plan);
     }
     // Another kind of table may give other rows when it is read again.
     let is_ours = |input: usize| inputs[input].scans.iter().all(|scan| scans.contains_key(scan));
     links.retain(|link| is_ours(link.from.input) && is_ours(link.to.input));
 
-    let mut transfer = Transfer { inputs, links, scans, was_run: HashSet::new(), is_forced };
+    let mut transfer = Transfer { inputs, links, scans, was_run: HashSet::new(), is_forced, is_fused };
     while let Some((source, links)) = transfer.next_step() {
         transfer.step(source, links, runner).await;
     }
@@ -73,8 +80,8 @@ pub async fn transfer(plan: LogicalPlan, is_forced: bool, runner: &impl KeyScann
     transfer.narrowed(&plan, &every_scan.collect_vec()).map_err(from_datafusion)
 }
 
-/// Whether one table is joined to a small one or two by their integer keys. That is done inside its scan, which needs no
-/// help, unless the join is on its own key too.
+/// Whether one table is joined to a small one or two by their integer keys, and not on its own key too. That is done inside its
+/// scan, which keys help only if they prune it.
 fn is_small_star(inputs: usize, scans: &HashMap<usize, Scan<'_>>, links: &[PartnerLink]) -> bool {
     let Some((&centre, largest)) = scans.iter().max_by_key(|&(input, scan)| (scan.spec.table_rows, input)) else {
         return false;
@@ -88,6 +95,18 @@ fn is_small_star(inputs: usize, scans: &HashMap<usize, Scan<'_>>, links: &[Partn
     inputs <= 3 && links.iter().filter(|link| link.to.input == centre).all(is_from_small_key)
 }
 
+/// Whether the keys of a filtered table are likely to rule out most blocks of a larger one, or else cost little to find.
+fn may_prune(scans: &HashMap<usize, Scan<'_>>, PartnerLink { from, to, .. }: &PartnerLink) -> bool {
+    scans.get(&from.input).zip(scans.get(&to.input)).is_some_and(|(source, target)| {
+        let is_cheap = source.spec.rows_visited() * SCANS_PER_GUESS <= target.spec.rows_visited();
+        let is_larger = target.is_large() && target.spec.table_rows > source.spec.table_rows;
+        is_larger
+            && target.is_ordered_by(to.column)
+            && source.is_filtered()
+            && (is_cheap || source.is_filtered_in_order())
+    })
+}
+
 struct Transfer<'a> {
     inputs: Vec<JoinInput<'a>>,
     links: Vec<PartnerLink>,
@@ -95,6 +114,8 @@ struct Transfer<'a> {
     scans: HashMap<usize, Scan<'a>>,
     was_run: HashSet<usize>,
     is_forced: bool,
+    /// Whether the joins run inside a scan, and are to stay there.
+    is_fused: bool,
 }
 
 impl Transfer<'_> {
@@ -166,7 +187,7 @@ impl Transfer<'_> {
         for link in &links {
             self.add_filter(link, &filters[place(link)]);
         }
-        let listed = listed?;
+        let listed = listed.filter(|_| !self.is_fused)?;
         for (target, links) in links.iter().into_group_map_by(|link| link.to.input) {
             let scan = self.scans.get_mut(&target)?;
             if self.is_forced || rows * SCANS_PER_LOOK_UP <= scan.spec.rows_visited() {
@@ -185,7 +206,11 @@ impl Transfer<'_> {
         let likely_values = source.map_or(most_values, |scan| scan.most_values(from.column).min(most_values));
         let share_of = |values: u64| (keys.keys() as f64 / values.max(1) as f64).min(1.0);
         let is_tighter = target.key_filters.iter().all(|old| old.column != to.column || keys.keys() < old.keys.keys());
-        if is_tighter && (self.is_forced || share_of(most_values) <= USEFUL_FRACTION) {
+        let is_useful = match self.is_fused {
+            true => target.is_pruned_by(to.column, keys),
+            false => self.is_forced || share_of(most_values) <= USEFUL_FRACTION,
+        };
+        if is_tighter && is_useful {
             let keys = if is_null_aware { Arc::new(keys.with_null()) } else { keys.clone() };
             let gained = Gained { column: to.column, keys, fraction: share_of(likely_values) };
             self.scans.get_mut(&to.input).expect("it was just read").key_filters.push(gained);
@@ -206,7 +231,9 @@ impl Transfer<'_> {
     fn narrowed(&self, plan: &LogicalPlan, scans: &[usize]) -> DataFusionResult<LogicalPlan> {
         let mut scans = scans.iter().map(|scan| self.scans.get(scan));
         let narrow = |node| match node {
-            LogicalPlan::TableScan(_) if let Some(Some(scan)) = scans.next() => Ok(Transformed::yes(scan.narrowed())),
+            LogicalPlan::TableScan(_) if let Some(Some(scan)) = scans.next() => {
+                Ok(Transformed::yes(scan.narrowed(!self.is_fused)))
+            }
             _ => Ok(Transformed::no(node)),
         };
         plan.clone().transform_down(narrow).data()
@@ -228,6 +255,7 @@ async fn gather(
     memory: MemoryReservation,
 ) -> (u64, Option<FoundKeys>) {
     let (mut rows, mut keys, mut first_batches) = (0, vec![Vec::new(); columns], Vec::new());
+    let mut byte_ranges = vec![Some(Vec::new()); columns];
     while let Some(batch) = batches.recv().await {
         rows += batch.num_rows() as u64;
         let fits = rows <= most_rows && memory.try_grow(batch.num_rows() * columns * size_of::<i64>()).is_ok();
@@ -237,10 +265,21 @@ async fn gather(
                 None => return (rows, None),
             }
         }
+        for (ranges, column) in byte_ranges.iter_mut().zip(batch.columns()) {
+            let more = KeyFilter::byte_ranges_of(column, rows <= MOST_LISTED_ROWS);
+            *ranges = ranges.take().zip(more).map(|(mut all, more)| {
+                all.extend(more);
+                all
+            });
+        }
         first_batches.extend((rows <= MOST_LISTED_ROWS).then_some(batch));
     }
     let schema = first_batches.first().filter(|_| rows <= MOST_LISTED_ROWS).map(RecordBatch::schema);
     let listed = schema.and_then(|schema| concat_batches(&schema, &first_batches).ok());
-    let filters = keys.iter().map(|keys| Arc::new(KeyFilter::of(keys))).collect();
+    let filters = keys.iter().zip(byte_ranges).map(|(keys, ranges)| match ranges {
+        Some(ranges) => Arc::new(KeyFilter::of(keys).within(ranges)),
+        None => Arc::new(KeyFilter::of(keys)),
+    });
+    let filters = filters.collect();
     (rows, Some(FoundKeys { filters, listed: listed.map(|batch| batch.columns().to_vec()) }))
 }

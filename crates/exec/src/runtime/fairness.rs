@@ -11,33 +11,39 @@
 //! work needs the cores. They rest for at most [`REST_RATIO`] times as long as they run, so a demoted query always advances. On
 //! a node with nothing else to do it runs at full speed.
 //!
+//! Work that has no account, such as planning and the upkeep of rollups, is [metered](CpuLedger::metered). It counts towards whether
+//! the cores are saturated, and demotes nobody. If it is long and nobody waits for it, it [gives way](CpuLedger::giving_way) from the start.
+//!
 //! Each node judges by what it sees itself. No answer depends on any of this.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::hash::Hash;
-use std::pin::Pin;
-use std::sync::Arc;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use datafusion::execution::TaskContext;
 use parking_lot::Mutex;
 use silt_core::access::RoleId;
+use silt_host::thread_cpu_time;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::decaying_rate::DecayingRate;
 
 /// Time that was used this long ago counts for half as much.
-const HALF_LIFE: Duration = Duration::from_millis(700);
+pub(super) const HALF_LIFE: Duration = Duration::from_millis(700);
 /// An account reports to the node's ledger each time that it has used this much more.
 const REPORT_NS: u64 = 2_000_000;
 /// The other roles are active if they use this fraction of one core. A query every few seconds is enough.
 const ACTIVE_CORES: f64 = 0.001;
-/// The cores are saturated when queries have lately been using this fraction of them.
+/// A poll is metered only when it ends. If it was longer than this, the rest is no longer recent.
+const MAX_METERED_POLL: Duration = Duration::from_millis(250);
+/// The cores are saturated when the node has lately been using this fraction of them.
 const SATURATED_FRACTION: f64 = 0.7;
 /// A worker counts as saturated for this long after it has said so, which is two of its heartbeats.
 const WORKER_SATURATED_FOR: Duration = Duration::from_millis(500);
@@ -53,6 +59,8 @@ const REST_STEP: Duration = Duration::from_millis(1);
 thread_local! {
     /// The account whose work this thread is running.
     static CURRENT: RefCell<Option<CpuAccount>> = const { RefCell::new(None) };
+    /// All the time that this thread has added to accounts.
+    static CHARGED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// How long this thread may rest. Only the threads of the demoted pool have a value.
     static REST_ALLOWED: Cell<Option<Duration>> = const { Cell::new(None) };
 }
@@ -62,7 +70,12 @@ pub(super) fn join_demoted_pool() {
     REST_ALLOWED.set(Some(Duration::ZERO));
 }
 
-/// The time that queries have spent running on one node.
+/// The time by which usage fades. A test can pause it.
+pub(super) fn now() -> Instant {
+    tokio::time::Instant::now().into_std()
+}
+
+/// The time that queries and other work have spent running on one node.
 pub struct CpuLedger {
     cores: usize,
     /// Absent if nothing is ever demoted.
@@ -81,12 +94,12 @@ pub(super) struct Demotion {
 
 impl CpuLedger {
     pub(super) fn new(cores: usize, demotion: Option<Demotion>) -> Arc<Self> {
-        let usage = Mutex::new(RecentUsage::new(Instant::now()));
+        let usage = Mutex::new(RecentUsage::new(now()));
         Arc::new(Self { cores, demotion, usage, running: <_>::default(), worker_saturated_at: Mutex::default() })
     }
 
     pub(crate) fn open_account(self: &Arc<Self>, connection: i32, role: RoleId) -> CpuAccount {
-        let (used_ns, stints, is_demoted, was_admitted) = Default::default();
+        let (used_ns, stints, is_demoted, first_queue) = Default::default();
         let account = CpuAccount(Arc::new(CpuAccountState {
             ledger: self.clone(),
             connection,
@@ -94,20 +107,68 @@ impl CpuLedger {
             used_ns,
             stints,
             is_demoted,
-            was_admitted,
+            first_queue,
         }));
         account.review();
         account
     }
 
-    /// Whether queries are keeping the cores busy, as opposed to waiting for the store, other nodes or their clients.
+    /// Runs a task, and counts the CPU time of it that no account is charged for. `on_poll` is told all the CPU time of each poll.
+    ///
+    /// It is not the time that passes, so a node that other programs hold up does not take itself to be busy for this work.
+    pub(super) async fn metered<T>(self: Arc<Self>, task: impl Future<Output = T>, on_poll: impl Fn(Duration)) -> T {
+        let mut task = pin!(task);
+        poll_fn(|context| {
+            if self.cores == SIMULATED_CORES {
+                return task.as_mut().poll(context);
+            }
+            let (began, charged_before) = (thread_cpu_time(), CHARGED.get());
+            let polled = task.as_mut().poll(context);
+            let used = thread_cpu_time().saturating_sub(began).min(MAX_METERED_POLL);
+            self.add_uncharged(used.saturating_sub(CHARGED.get() - charged_before));
+            on_poll(used);
+            polled
+        })
+        .await
+    }
+
+    /// Makes a task of the demoted pool rest as a demoted query does, although it has no account.
+    pub(super) async fn giving_way<T>(self: Arc<Self>, task: impl Future<Output = T>) -> T {
+        let mut task = pin!(task);
+        poll_fn(|context| {
+            let began = Instant::now();
+            let polled = task.as_mut().poll(context);
+            if let Some(allowed) = REST_ALLOWED.get() {
+                self.rest(allowed, began.elapsed());
+            }
+            polled
+        })
+        .await
+    }
+
+    /// Does some work, and returns how much of its time no account was charged for.
+    pub fn uncharged_time_of<T>(&self, work: impl FnOnce() -> T) -> (T, Duration) {
+        if self.cores == SIMULATED_CORES {
+            return (work(), Duration::ZERO);
+        }
+        let (began, charged_before) = (Instant::now(), CHARGED.get());
+        let output = work();
+        (output, began.elapsed().saturating_sub(CHARGED.get() - charged_before))
+    }
+
+    pub(super) fn add_uncharged(&self, used: Duration) {
+        self.usage.lock().uncharged.add(now(), used);
+    }
+
+    /// Whether the cores are busy, as opposed to waiting for the store, other nodes or clients.
     pub(super) fn is_saturated(&self) -> bool {
         self.saturation() > 1.0
     }
 
-    /// How much queries have lately been using the cores, where 1 is enough to saturate them.
+    /// How much the cores have lately been used, where 1 is enough to saturate them.
     pub(crate) fn saturation(&self) -> f64 {
-        self.usage.lock().all.at(Instant::now()) / (SATURATED_FRACTION * self.cores as f64)
+        let (usage, now) = (self.usage.lock(), now());
+        (usage.all.at(now) + usage.uncharged.at(now)) / (SATURATED_FRACTION * self.cores as f64)
     }
 
     pub(super) fn note_saturated_worker(&self) {
@@ -137,6 +198,13 @@ impl CpuLedger {
     }
 }
 
+/// The two queues of admission control.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum QueueKind {
+    Ordinary,
+    Demoted,
+}
+
 /// The time that one query, or one of its tasks, has spent running on this node. Clones share one account.
 #[derive(Clone)]
 pub struct CpuAccount(Arc<CpuAccountState>);
@@ -149,7 +217,8 @@ struct CpuAccountState {
     /// How many threads are running its work at this moment.
     stints: AtomicUsize,
     is_demoted: AtomicBool,
-    was_admitted: AtomicBool,
+    /// The queue that it first asked for admission.
+    first_queue: OnceLock<QueueKind>,
 }
 
 impl CpuAccount {
@@ -168,7 +237,7 @@ impl CpuAccount {
         let Some(demotion) = &ledger.demotion else { return false };
         let has_used_too_much = || {
             Duration::from_nanos(used_ns.load(Relaxed)) > demotion.after * ledger.cores as u32
-                || ledger.usage.lock().dominates(Instant::now(), *connection, *role, ledger.cores)
+                || ledger.usage.lock().dominates(now(), *connection, *role, ledger.cores)
         };
         if !is_demoted.load(Relaxed) && has_used_too_much() && !is_demoted.swap(true, Relaxed) {
             metrics::counter!("silt_query_demotions_total").increment(1);
@@ -207,8 +276,12 @@ impl CpuAccount {
     }
 
     /// Notes that the query has asked for admission, and returns whether it had already done so, as for a subquery.
-    pub(super) fn note_admission(&self) -> bool {
-        self.0.was_admitted.swap(true, Relaxed)
+    pub(super) fn note_admission(&self, queue: QueueKind) -> bool {
+        self.0.first_queue.set(queue).is_err()
+    }
+
+    pub(super) fn first_queue(&self) -> Option<QueueKind> {
+        self.0.first_queue.get().copied()
     }
 
     /// Runs `task` on this account. If the query is demoted meanwhile, the task moves to the demoted pool.
@@ -250,7 +323,7 @@ impl CpuAccount {
         // The first report is made in advance, so that even the smallest query shows its role to be active.
         let reports = (before_ns + ran.as_nanos() as u64).div_ceil(REPORT_NS) - before_ns.div_ceil(REPORT_NS);
         if reports > 0 {
-            ledger.usage.lock().add(Instant::now(), *connection, *role, Duration::from_nanos(reports * REPORT_NS));
+            ledger.usage.lock().add(now(), *connection, *role, Duration::from_nanos(reports * REPORT_NS));
             self.review();
         }
     }
@@ -283,6 +356,7 @@ impl Drop for Stint<'_> {
     fn drop(&mut self) {
         let ran = self.began.elapsed();
         CURRENT.set(None);
+        CHARGED.set(CHARGED.get() + ran);
         self.running.fetch_sub(1, Relaxed);
         self.account.add(ran);
         self.account.0.stints.fetch_sub(1, Relaxed);
@@ -292,8 +366,9 @@ impl Drop for Stint<'_> {
     }
 }
 
-/// How many cores have lately been in use: in all, and by each connection and each role.
+/// How many cores have lately been in use: by all accounts, by each connection and each role, and by work that has no account.
 struct RecentUsage {
+    uncharged: DecayingRate,
     all: DecayingRate,
     connections: HashMap<i32, DecayingRate>,
     roles: HashMap<RoleId, DecayingRate>,
@@ -301,7 +376,8 @@ struct RecentUsage {
 
 impl RecentUsage {
     fn new(now: Instant) -> Self {
-        Self { all: DecayingRate::new(now, HALF_LIFE), connections: HashMap::new(), roles: HashMap::new() }
+        let [uncharged, all] = [(); 2].map(|()| DecayingRate::new(now, HALF_LIFE));
+        Self { uncharged, all, connections: HashMap::new(), roles: HashMap::new() }
     }
 
     fn add(&mut self, now: Instant, connection: i32, role: RoleId, ran: Duration) {
@@ -357,6 +433,42 @@ mod tests {
         assert!(!after(&batch)(10, BATCH, 0));
         let dominates = after(&[batch, vec![(1, ANALYSTS, 0.1)]].concat());
         assert!(dominates(10, BATCH, 0) && dominates(99, BATCH, 0) && !dominates(1, ANALYSTS, 0));
+    }
+
+    /// The saturation of one core by a task whose polls each do this, while no time passes.
+    async fn saturation_by(polls: u32, poll: impl Fn(&Arc<CpuLedger>)) -> f64 {
+        let ledger = CpuLedger::new(1, None);
+        for _ in 0..polls {
+            ledger.clone().metered(async { poll(&ledger) }, drop).await;
+        }
+        ledger.usage.lock().uncharged.at(now()) / SATURATED_FRACTION
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn metered_work_counts_once_and_only_while_it_has_a_core() {
+        let step = Duration::from_millis(100);
+        let compute = || {
+            let end = thread_cpu_time() + step;
+            while thread_cpu_time() < end {}
+        };
+        assert!(saturation_by(8, |_| compute()).await > 1.0);
+        assert!(saturation_by(8, |_| std::thread::sleep(step)).await < 0.1);
+        assert!(saturation_by(2, |ledger| ledger.open_account(1, BATCH).charge(compute)).await < 0.1);
+    }
+
+    /// How much rest a poll of 20 ms leaves unused, on one core where so many threads run ordinary work.
+    fn rest_left_beside(ordinary: usize) -> Duration {
+        let ledger = CpuLedger::new(1, None);
+        ledger.running[0].store(ordinary, Relaxed);
+        join_demoted_pool();
+        futures::executor::block_on(ledger.giving_way(async { std::thread::sleep(Duration::from_millis(20)) }));
+        REST_ALLOWED.take().unwrap()
+    }
+
+    #[test]
+    fn work_that_gives_way_rests_only_beside_a_query() {
+        assert_eq!(rest_left_beside(0), MAX_REST);
+        assert!(rest_left_beside(1) < REST_STEP);
     }
 
     #[tokio::test]

@@ -1,13 +1,8 @@
 //! The memory that queries hold in their operators.
 //!
-//! Of the node's budget, one query may take half, and all large queries together seven eighths. The rest is kept for
-//! queries that hold little, so no number of large ones can fail a small one. [Demoted](super::fairness) queries stop
-//! short of another eighth, which leaves room for a dashboard's joins. An operator that is refused spills if
-//! it can, and otherwise fails its query: with `53000` if it would have had the memory but for other queries, and else
-//! with `53200`.
-//!
-//! A cursor holds its memory for as long as its client likes. So the large queries of any role but `silt` stop at three quarters
-//! of what other roles have left. Its small ones stop at fifteen sixteenths of that, or thirteen of the whole budget.
+//! One query may take half of the node's budget, and [`grants`](super::grants) has the other rules. An operator that is refused
+//! spills if it can, and otherwise fails its query with `53200`. If it would have had the memory but for other queries, the
+//! query [waits and starts again](super::pool), or else fails with `53000`.
 //!
 //! A query has one pool on each node. All of its tasks there draw on it, whichever stage, subquery or attempt they
 //! belong to, and on its coordinator so do the operators that run in place.
@@ -16,14 +11,11 @@
 //! memory is in something that reserves nothing.
 
 use std::collections::HashMap;
-use std::fmt;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
-use datafusion::common::{Result as DataFusionResult, resources_datafusion_err};
-use datafusion::execution::disk_manager::DiskManagerBuilder;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
+use datafusion::common::Result as DataFusionResult;
+use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -35,25 +27,21 @@ use silt_core::Result;
 use silt_core::access::RoleId;
 use silt_host::memory::MemoryAccount;
 use silt_host::stall::note_progress;
-use silt_host::{ByteBudget, Reservation, RoleShares};
-use silt_scan::fused::{LayoutCache, SummaryCache};
+use silt_host::{ByteBudget, RoleShares};
+use silt_scan::fused::{ArrangementCache, LayoutCache, SummaryCache};
 use silt_sql::batch_rows::BatchRowLimit;
-use silt_sql::error::{CROWDED_OUT, from_datafusion, to_datafusion};
+use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::{cancel, scratch};
 
 use super::fairness::CpuAccount;
-use super::progress::{BudgetShortage, QueryProgress};
+use super::pool::{Crowd, QueryPool};
+use super::progress::QueryProgress;
 use super::spill::SpillFolder;
-use crate::settings::EngineSettings;
+use crate::receipt::QueryCost;
+use crate::settings::{EngineSettings, QuerySettings};
 
-/// Without this bound, the first partition to merge its spilled files would take the memory that the others need for
-/// theirs.
-const MAX_FILES_MERGED: usize = 8;
-
-/// The operators that may take as much again as they have reserved, by the start of their consumers' names. A join
-/// copies its build side into one batch. A recursion doubles its hash table, and its batches can be so small that
-/// their bookkeeping outweighs their rows.
-const UNDERSTATED: [&str; 4] = ["HashJoinInput", "CrossJoinExec", "NestedLoopJoinLoad", "RecursiveQuery"];
+/// Only a coordinator that is lost leaves one behind.
+const MAX_STAGED_QUERIES: usize = 256;
 
 /// What a query may allocate for the batches between its operators, however small the operators' budget is.
 const BATCHES_BYTES: u64 = 64 << 20;
@@ -66,46 +54,53 @@ pub struct QueryId(pub u64);
 #[derive(Clone)]
 pub struct QueryMemory {
     node: RoleShares,
-    shortage: BudgetShortage,
+    crowd: Crowd,
     account_limit_bytes: u64,
     /// The most partitions that a query has on this node.
     partitions: usize,
     /// The pools of the distributed queries that have work on this node.
     pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
-    /// What the queries' environments share: the spill folder.
+    /// Oldest first.
+    staged: Arc<Mutex<Vec<StagedQuery>>>,
+    spill_folder: Arc<SpillFolder>,
+    /// What the queries' environments share.
     shared: RuntimeEnv,
     /// The partial aggregates that are kept between queries. They have a bound of their own.
     pub(crate) summary_cache: Arc<SummaryCache>,
-    /// So do the layouts of small tables.
+    /// So do the layouts of small tables, and the arrangements of blocks.
     pub(crate) layout_cache: Arc<LayoutCache>,
+    pub(crate) arrangement_cache: Arc<ArrangementCache>,
 }
+
+type StagedQuery = (QueryId, Arc<QueryProgress>);
 
 impl QueryMemory {
     pub fn new(settings: &EngineSettings, spill_folder: Option<&Path>) -> Result<Self> {
         let folder = SpillFolder::open(spill_folder, settings.spill_bytes, settings.stall_timeout)?;
-        let disk = DiskManagerBuilder::default()
-            .with_temp_file_factory(Arc::new(folder))
-            .with_max_spill_merge_fan_in(MAX_FILES_MERGED);
         // The default registry can read any local file.
         let stores = DefaultObjectStoreRegistry::new();
         stores.deregister_store(&"file://".parse().map_err(silt_core::Error::internal)?).map_err(from_datafusion)?;
-        let shared =
-            RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
+        let shared = RuntimeEnvBuilder::new().with_object_store_registry(Arc::new(stores));
         let node = ByteBudget::new(settings.memory_bytes as u64);
         let summary_cache = Arc::new(SummaryCache::new(settings.reuse_bytes));
         let layout_cache = Arc::new(LayoutCache::new(settings.layout_bytes));
         // A query may reserve half of the node's budget, and operators overshoot between two checks. It is also charged
-        // for the summaries and layouts that it leaves behind.
-        let account_limit_bytes = node.limit_bytes() + settings.reuse_bytes + settings.layout_bytes + BATCHES_BYTES;
+        // for the layouts and arrangements that it leaves behind, and a round of upkeep for its summaries.
+        let arranged_bytes = settings.bloom_bytes + settings.arrangement_bytes;
+        let kept_bytes = settings.reuse_bytes + settings.layout_bytes + arranged_bytes;
+        let account_limit_bytes = node.limit_bytes() + kept_bytes + BATCHES_BYTES;
         Ok(Self {
             node: RoleShares::new(node),
-            shortage: BudgetShortage::default(),
+            crowd: Crowd::default(),
+            spill_folder: Arc::new(folder),
             account_limit_bytes,
             partitions: settings.thread_count()?,
             pools: Arc::default(),
+            staged: Arc::default(),
             shared: shared.build().map_err(from_datafusion)?,
             summary_cache,
             layout_cache,
+            arrangement_cache: Arc::new(ArrangementCache::new(arranged_bytes, settings.arrangement_bytes > 0)),
         })
     }
 
@@ -115,7 +110,7 @@ impl QueryMemory {
 
     /// An environment with a new pool, for the query that this node coordinates and this task is running.
     pub fn for_query(&self, role: RoleId) -> Arc<RuntimeEnv> {
-        self.environment(self.new_pool(role, MemoryAccount::current().unwrap_or_else(|| self.new_account())))
+        self.environment(role, self.new_pool(role, MemoryAccount::current().unwrap_or_else(|| self.new_account())))
     }
 
     /// Makes a query's pool, on its coordinator, the one that its tasks on this node will be given.
@@ -125,7 +120,30 @@ impl QueryMemory {
 
     /// An environment for one task of a distributed query, with that query's pool on this node.
     pub(crate) fn for_task(&self, query: QueryId, role: RoleId) -> Arc<RuntimeEnv> {
-        self.environment(self.pool_of(query, || self.new_pool(role, self.new_account())))
+        self.environment(role, self.pool_of(query, || self.new_pool(role, self.new_account())))
+    }
+
+    /// The same for the task of a stage. That has no reply to carry its cost, which is kept until the coordinator ends the attempt.
+    pub(crate) fn for_stage(&self, query: QueryId, role: RoleId) -> Arc<RuntimeEnv> {
+        self.environment(
+            role,
+            self.pool_of(query, || {
+                let (pool, mut staged) = (self.new_pool(role, self.new_account()), self.staged.lock());
+                let excess = (staged.len() + 1).saturating_sub(MAX_STAGED_QUERIES);
+                staged.drain(..excess);
+                staged.extend(pool.downcast_ref::<QueryPool>().map(|pool| (query, pool.progress.clone())));
+                pool
+            }),
+        )
+    }
+
+    pub(super) fn take_cost(&self, query: QueryId, has_ended: bool) -> QueryCost {
+        let running = self.progress_of(query).map(|progress| progress.take_cost()).unwrap_or_default();
+        let mut staged = self.staged.lock();
+        let own = staged.iter().filter(|(id, _)| *id == query).map(|(_, progress)| progress.take_cost());
+        let cost = own.fold(running, QueryCost::with);
+        staged.retain(|(id, _)| !(has_ended && *id == query));
+        cost
     }
 
     pub(super) fn progress_of(&self, query: QueryId) -> Option<Arc<QueryProgress>> {
@@ -148,25 +166,11 @@ impl QueryMemory {
     }
 
     fn new_pool(&self, role: RoleId, account: MemoryAccount) -> Arc<dyn MemoryPool> {
-        let node = self.node.of(role);
-        let reservation = Arc::new(node.reserve(0));
-        Arc::new(QueryPool {
-            progress: Arc::new(QueryProgress::new(
-                account.clone(),
-                Arc::downgrade(&reservation),
-                self.shortage.clone(),
-            )),
-            account,
-            batch_rows: Arc::new(BatchRowLimit::new(node.limit_bytes() as usize / 2, self.partitions)),
-            cpu: OnceLock::new(),
-            reservation,
-            understated_bytes: 0.into(),
-            spillers: 0.into(),
-        })
+        Arc::new(QueryPool::new(&self.node.of(role), account, self.crowd.clone(), self.partitions))
     }
 
-    fn environment(&self, memory_pool: Arc<dyn MemoryPool>) -> Arc<RuntimeEnv> {
-        Arc::new(RuntimeEnv { memory_pool, ..self.shared.clone() })
+    fn environment(&self, role: RoleId, memory_pool: Arc<dyn MemoryPool>) -> Arc<RuntimeEnv> {
+        Arc::new(RuntimeEnv { memory_pool, disk_manager: self.spill_folder.disk_of(role), ..self.shared.clone() })
     }
 }
 
@@ -221,163 +225,17 @@ pub fn execute_counted(
     Ok(Box::pin(RecordBatchStreamAdapter::new(schema, counted.fuse())))
 }
 
-/// One query's reservations on this node. Each is also counted in the node's budget.
-#[derive(Debug)]
-struct QueryPool {
-    account: MemoryAccount,
-    progress: Arc<QueryProgress>,
-    batch_rows: Arc<BatchRowLimit>,
-    /// The account of the first of its tasks to start here.
-    cpu: OnceLock<CpuAccount>,
-    /// The query's bytes in the node's budget.
-    reservation: Arc<Reservation>,
-    /// How much of that is held by the [`UNDERSTATED`] operators.
-    understated_bytes: AtomicUsize,
-    /// How many of its operators can spill.
-    spillers: AtomicUsize,
-}
-
-/// They are read once for each decision, because the query's other operators change them meanwhile.
-#[derive(Clone, Copy)]
-struct PoolTotals {
-    query_bytes: usize,
-    understated_bytes: usize,
-    node_bytes: usize,
-    /// Absent if its role may take the whole budget.
-    role_bytes: Option<usize>,
-}
-
-impl QueryPool {
-    fn node_used_bytes(&self) -> usize {
-        self.reservation.budget().used_bytes() as usize
-    }
-
-    fn node_limit_bytes(&self) -> usize {
-        self.reservation.budget().limit_bytes() as usize
-    }
-
-    fn limit_bytes(&self) -> usize {
-        self.node_limit_bytes() / 2
-    }
-
-    /// Whether the totals, which already include what is asked for, are within bounds.
-    fn allows(&self, reservation: &MemoryReservation, additional: usize, totals: PoolTotals) -> bool {
-        let PoolTotals { query_bytes, understated_bytes, node_bytes, role_bytes } = totals;
-
-        // The last eighth of the node's budget is only for small queries, and the one before it is not for demoted ones.
-        let is_small = query_bytes <= self.node_limit_bytes() / 128;
-        let eighths = match self.cpu.get() {
-            _ if is_small => 8,
-            Some(cpu) if cpu.is_demoted() => 6,
-            _ => 7,
-        };
-        let node_limit = self.node_limit_bytes() / 8 * eighths;
-        let leaves_room = role_bytes.is_none_or(|own| {
-            let left_by_others = self.node_limit_bytes().saturating_sub(node_bytes.saturating_sub(own));
-            // A small query must find room even if others have grown since the large ones of its role took theirs.
-            let for_small = (self.node_limit_bytes() / 16 * 13).min(left_by_others / 16 * 15);
-            own <= if is_small { for_small } else { left_by_others / 4 * 3 }
-        });
-
-        // Operators that can spill are made to do so well below the limit, the largest first. That leaves room for the
-        // operators that cannot spill, and for merging what was spilled. A sort starts earlier still, because what it
-        // has not spilled stays held while the windows and joins above it do their work.
-        let is_sort = reservation.consumer().name().starts_with("ExternalSorter");
-        let soft_limit = self.limit_bytes() / if is_sort { 4 } else { 2 };
-        let is_under_pressure = query_bytes > soft_limit || node_bytes > node_limit / 4 * 3;
-        let fair_bytes = query_bytes.min(soft_limit) / self.spillers.load(Relaxed).max(1);
-        // An exchange spills each batch to a file of its own, so it waits longer. But it must leave room for its slowest reader.
-        let holds_too_much = if reservation.consumer().name().starts_with("RepartitionExec") {
-            query_bytes > self.limit_bytes() / 4 * 3
-        } else {
-            is_under_pressure && reservation.size() + additional > fair_bytes
-        };
-        let should_spill = reservation.consumer().can_spill() && !is_small && reservation.size() > 0 && holds_too_much;
-
-        // An understated operator may grow only while there is room for all such operators to double what they held.
-        let unreserved_bytes = if is_understated(reservation) { understated_bytes - additional } else { 0 };
-
-        query_bytes + unreserved_bytes <= self.limit_bytes() && node_bytes <= node_limit && leaves_room && !should_spill
-    }
-}
-
-fn is_understated(reservation: &MemoryReservation) -> bool {
-    UNDERSTATED.iter().any(|name| reservation.consumer().name().starts_with(name))
-}
-
-impl MemoryPool for QueryPool {
-    fn name(&self) -> &str {
-        "query"
-    }
-
-    fn register(&self, consumer: &MemoryConsumer) {
-        self.spillers.fetch_add(consumer.can_spill().into(), Relaxed);
-    }
-
-    fn unregister(&self, consumer: &MemoryConsumer) {
-        self.spillers.fetch_sub(consumer.can_spill().into(), Relaxed);
-    }
-
-    fn grow(&self, reservation: &MemoryReservation, additional: usize) {
-        if is_understated(reservation) {
-            self.understated_bytes.fetch_add(additional, Relaxed);
-        }
-        self.reservation.grow(additional as u64);
-    }
-
-    fn shrink(&self, reservation: &MemoryReservation, freed: usize) {
-        if is_understated(reservation) {
-            self.understated_bytes.fetch_sub(freed, Relaxed);
-        }
-        self.reservation.shrink(freed as u64);
-    }
-
-    fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> DataFusionResult<()> {
-        self.grow(reservation, additional);
-        let totals = PoolTotals {
-            query_bytes: self.reserved(),
-            understated_bytes: self.understated_bytes.load(Relaxed),
-            node_bytes: self.node_used_bytes(),
-            role_bytes: self.reservation.budget().role_bytes().map(|bytes| bytes as usize),
-        };
-        if self.allows(reservation, additional, totals) {
-            return Ok(());
-        }
-        let would_fit_alone = totals.node_bytes > self.limit_bytes()
-            && self.allows(
-                reservation,
-                additional,
-                PoolTotals { node_bytes: totals.query_bytes, role_bytes: None, ..totals },
-            );
-        self.shrink(reservation, additional);
-        let can_spill_more = reservation.consumer().can_spill() && reservation.size() > 0;
-        if would_fit_alone && !can_spill_more {
-            self.progress.shortage.note();
-        }
-        let what = if would_fit_alone { CROWDED_OUT } else { "out of memory" };
-        Err(resources_datafusion_err!("{what} in {}: {self}", reservation.consumer().name()))
-    }
-
-    fn reserved(&self) -> usize {
-        self.reservation.bytes() as usize
-    }
-
-    fn memory_limit(&self) -> MemoryLimit {
-        MemoryLimit::Finite(self.limit_bytes())
-    }
-}
-
-impl fmt::Display for QueryPool {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [query, limit, node, budget] =
-            [self.reserved(), self.limit_bytes(), self.node_used_bytes(), self.node_limit_bytes()]
-                .map(|bytes| bytes >> 20);
-        write!(f, "the query holds {query} of its {limit} MiB, and all queries {node} of the node's {budget} MiB")
-    }
+/// Fails if the query that `context` belongs to has broadcast too much from this node, and could do without.
+pub(crate) fn check_broadcasts(context: &TaskContext) -> Result<()> {
+    let settings = context.session_config().get_extension::<QuerySettings>();
+    let pool = context.memory_pool().downcast_ref().filter(|_| settings.is_some_and(|it| !it.shuffles_joins));
+    pool.map_or(Ok(()), QueryPool::check_broadcasts)
 }
 
 #[cfg(test)]
 mod tests {
+    use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+
     use super::*;
 
     #[test]

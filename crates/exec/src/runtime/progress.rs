@@ -28,6 +28,7 @@ use silt_host::stall::{StallWatch, note_progress};
 use tokio::time::{Instant, timeout};
 
 use super::fairness::{CpuAccount, CpuLedger};
+use crate::receipt::QueryCost;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Computing for this long is one advance. The timers of a query that is stuck use much less in minutes.
@@ -62,10 +63,12 @@ pub struct QueryProgress {
     memory: MemoryAccount,
     /// What its operators hold of the node's budget.
     reservation: Weak<Reservation>,
-    pub(super) shortage: BudgetShortage,
+    shortage: BudgetShortage,
     times: Mutex<Vec<CpuAccount>>,
     /// How many advances the last report had.
     reported: AtomicU64,
+    /// How much of its time has been taken note of, in nanoseconds.
+    taken_ns: AtomicU64,
     workers: Mutex<BTreeMap<NodeName, ProgressReport>>,
     advances_heard: AtomicU64,
 }
@@ -77,7 +80,7 @@ pub struct ProgressReport {
     /// What it is waiting for, if it has not advanced since the last report.
     waits: Option<String>,
     is_cold: bool,
-    /// Whether queries are keeping that node's cores busy.
+    /// Whether that node's cores are busy.
     is_saturated: bool,
     /// Whether it holds memory on a node that is full.
     is_crowding: bool,
@@ -99,8 +102,18 @@ impl QueryProgress {
     }
 
     pub(super) fn new(memory: MemoryAccount, reservation: Weak<Reservation>, shortage: BudgetShortage) -> Self {
-        let (times, reported, workers, advances_heard) = Default::default();
-        Self { waits: StallWatch::of_part(), memory, reservation, shortage, times, reported, workers, advances_heard }
+        let (times, reported, taken_ns, workers, advances_heard) = Default::default();
+        Self {
+            waits: StallWatch::of_part(),
+            memory,
+            reservation,
+            shortage,
+            times,
+            reported,
+            taken_ns,
+            workers,
+            advances_heard,
+        }
     }
 
     pub(super) fn count_time_of(&self, account: &CpuAccount) {
@@ -111,7 +124,7 @@ impl QueryProgress {
     }
 
     /// A number that changes whenever the query advances here.
-    fn advances(&self) -> u64 {
+    pub(super) fn advances(&self) -> u64 {
         let times = self.times.lock();
         // A stint is counted only when it ends, and one call of a function can take minutes.
         if times.iter().any(CpuAccount::is_running) {
@@ -135,10 +148,24 @@ impl QueryProgress {
         self.times.lock().first().map(CpuAccount::ledger)
     }
 
+    pub(super) fn reserved_bytes(&self) -> u64 {
+        self.reservation.upgrade().map_or(0, |reservation| reservation.bytes())
+    }
+
     fn is_crowding(&self) -> bool {
-        let reserved_bytes = self.reservation.upgrade().map_or(0, |reservation| reservation.bytes());
         (memory::is_full() && self.memory.bytes() > MIN_CROWDING_BYTES)
-            || (self.shortage.is_recent() && reserved_bytes > MIN_CROWDING_BYTES)
+            || (self.shortage.is_recent() && self.reserved_bytes() > MIN_CROWDING_BYTES)
+    }
+
+    /// What it has cost on this node since this was last called. In a simulation it has no time, and no peak.
+    pub fn take_cost(&self) -> QueryCost {
+        let times = self.times.lock();
+        let used_ns = times.iter().map(CpuAccount::used).sum::<Duration>().as_nanos() as u64;
+        QueryCost {
+            cpu: Duration::from_nanos(used_ns - self.taken_ns.swap(used_ns, Relaxed)),
+            bytes_read: self.memory.take_read_bytes(),
+            peak_bytes: if times.is_empty() { 0 } else { self.memory.peak_bytes() },
+        }
     }
 
     pub(crate) fn report(&self) -> ProgressReport {

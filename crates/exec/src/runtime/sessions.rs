@@ -19,6 +19,7 @@ use super::fairness::CpuLedger;
 use super::memory::{QueryId, QueryMemory};
 use super::progress::QueryProgress;
 use crate::joins::JoinOptions;
+use crate::receipt::QueryCost;
 use crate::settings::QuerySettings;
 
 /// What the planner adds to every session.
@@ -77,6 +78,10 @@ pub fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContex
 
 fn set_settings(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
     config.set_extension(Arc::clone(settings));
+    if settings.worst_join_sides || settings.shuffles_joins {
+        let joins = JoinOptions { worst_sides: settings.worst_join_sides, shuffles: settings.shuffles_joins };
+        config.options_mut().extensions.insert(joins);
+    }
     if config.batch_size() != settings.batch_rows {
         *config = config.clone().with_batch_size(settings.batch_rows.max(1));
     }
@@ -138,6 +143,7 @@ impl Sessions {
         let mut base = with_aggregates(planner, (planner.builder)(threads, memory.for_query(RoleId::ADMIN)));
         base.config_mut().set_extension(memory.summary_cache.clone());
         base.config_mut().set_extension(memory.layout_cache.clone());
+        base.config_mut().set_extension(memory.arrangement_cache.clone());
         Self { planner, threads, functions, base: Arc::new(base), memory, ledger }
     }
 
@@ -165,6 +171,11 @@ impl Sessions {
         self.memory.progress_of(query)
     }
 
+    /// What a distributed query has cost on this node since that was last taken.
+    pub(crate) fn take_cost(&self, query: QueryId, has_ended: bool) -> QueryCost {
+        self.memory.take_cost(query, has_ended)
+    }
+
     /// A context for a gather's task, whose plan is already made. Its operators can find `extension` in the
     /// configuration.
     pub fn context<T: Send + Sync + 'static>(
@@ -187,12 +198,14 @@ impl Sessions {
     ) -> SessionState {
         // It is built afresh, because the memory pool of a session cannot be replaced, and rebuilding from a copy would
         // register its functions in a random order.
-        let mut state = build(self.planner, self.threads, self.memory.for_task(query, settings.role));
+        let mut state = build(self.planner, self.threads, self.memory.for_stage(query, settings.role));
         let extensions = std::mem::take(&mut config.options_mut().extensions);
         *config.options_mut() = ConfigOptions::clone(state.config_options());
         config.options_mut().extensions = extensions;
-        *state.config_mut() =
-            config.with_extension(self.memory.summary_cache.clone()).with_extension(self.memory.layout_cache.clone());
+        *state.config_mut() = config
+            .with_extension(self.memory.summary_cache.clone())
+            .with_extension(self.memory.layout_cache.clone())
+            .with_extension(self.memory.arrangement_cache.clone());
         self.apply(state, settings)
     }
 
@@ -209,9 +222,6 @@ impl Sessions {
         config.set_extension(Arc::new(settings.reuse_aggregates));
         config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));
         (self.planner.configure)(config, settings);
-        if settings.worst_join_sides {
-            config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
-        }
         if !settings.time_zone.is_utc() || settings.time_zone.date_order != DateOrder::default() {
             settings.time_zone.set_for_session(config.options_mut());
         }

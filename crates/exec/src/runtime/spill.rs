@@ -3,6 +3,8 @@
 //! A file is written in blocks, whose lengths and checksums stay in memory. So a reader also notices a file that has been
 //! cut short or replaced. A block ends at each flush, because an exchange reads its file while that is still being written.
 //!
+//! A cursor keeps its files for as long as its client likes, so each role has only [a share](RoleShares) of the folder.
+//!
 //! A call to a disk that hangs cannot be interrupted. So no thread that runs queries makes one: see [`SpillCalls`].
 
 use std::fs::File;
@@ -16,23 +18,28 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use datafusion::common::Result as DataFusionResult;
+use datafusion::execution::disk_manager::DiskManager;
 use datafusion::execution::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
+use silt_core::access::RoleId;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::disk::check_headroom;
-use silt_host::{ByteBudget, Reservation};
+use silt_host::{ByteBudget, Reservation, RoleShares};
 use silt_sql::error::to_datafusion;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::disk_calls::SpillCalls;
 
 const BLOCK_BYTES: usize = 128 << 10;
+/// Without this bound, the first partition to merge its spilled files would take the memory that the others need for
+/// theirs.
+const MAX_FILES_MERGED: usize = 8;
 
 pub(super) struct SpillFolder {
     path: PathBuf,
-    budget: ByteBudget,
+    space: RoleShares,
     calls: SpillCalls,
 }
 
@@ -45,17 +52,26 @@ impl SpillFolder {
             std::fs::create_dir_all(folder)?;
         }
         let path = folder.map_or_else(std::env::temp_dir, Path::to_owned);
-        Ok(Self { path, budget: ByteBudget::new(limit_bytes), calls: SpillCalls::new(stall_timeout) })
+        Ok(Self { path, space: RoleShares::new(ByteBudget::new(limit_bytes)), calls: SpillCalls::new(stall_timeout) })
+    }
+
+    /// Makes the files of one role's queries.
+    pub fn disk_of(self: &Arc<Self>, role: RoleId) -> Arc<DiskManager> {
+        let disk = DiskManager::builder().with_temp_file_factory(Arc::new(RoleFiles(self.clone(), role)));
+        Arc::new(disk.with_max_spill_merge_fan_in(MAX_FILES_MERGED).build().expect("it touches no folder"))
     }
 }
 
-impl TempFileFactory for SpillFolder {
+struct RoleFiles(Arc<SpillFolder>, RoleId);
+
+impl TempFileFactory for RoleFiles {
     fn create_temp_file(&self, _: &str) -> DataFusionResult<Arc<dyn SpillFile>> {
         static NEXT_SERIAL: AtomicU64 = AtomicU64::new(0);
-        let path = self.path.join(format!("silt-spill-{}-{}", std::process::id(), NEXT_SERIAL.fetch_add(1, Relaxed)));
-        let file = Some(Arc::new(self.calls.wait_for(|| OpenFile::create(path)).map_err(to_datafusion)?));
+        let SpillFolder { path, space, calls } = &*self.0;
+        let path = path.join(format!("silt-spill-{}-{}", std::process::id(), NEXT_SERIAL.fetch_add(1, Relaxed)));
+        let file = Some(Arc::new(calls.wait_for(|| OpenFile::create(path)).map_err(to_datafusion)?));
         let contents =
-            Contents { file, calls: self.calls.clone(), blocks: Mutex::default(), space: self.budget.reserve(0) };
+            Contents { file, calls: calls.clone(), blocks: Mutex::default(), space: space.of(self.1).reserve(0) };
         Ok(Arc::new(CheckedFile(Arc::new(contents))))
     }
 }
@@ -85,7 +101,8 @@ impl Contents {
     fn append(&self, bytes: Vec<u8>) -> Result<()> {
         let offset = self.blocks.lock().last().map_or(0, |last| last.offset + last.len as u64);
         if !self.space.try_grow(bytes.len() as u64) {
-            return Err(Error::invalid(SqlState::DISK_FULL, "this node's queries have used up engine.spill_bytes"));
+            let message = "this node's queries have used up engine.spill_bytes, or this role's share of it";
+            return Err(Error::invalid(SqlState::DISK_FULL, message));
         }
         let block = Block { offset, len: bytes.len(), checksum: xxh3_64(&bytes) };
         let file = self.file();
@@ -195,5 +212,23 @@ impl Write for BlockWriter {
 impl SpillWriter for BlockWriter {
     fn finish(&mut self) -> DataFusionResult<()> {
         self.end_block().map_err(to_datafusion)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_role_leaves_room_to_spill_for_the_others() {
+        let folder = Arc::new(SpillFolder::open(None, 16 * BLOCK_BYTES as u64, Duration::ZERO).unwrap());
+        let spill_a_block = |role| {
+            let file = folder.disk_of(RoleId(role)).create_tmp_file("a test").unwrap();
+            let mut writer = file.open_writer().unwrap();
+            writer.write_all(&[0; BLOCK_BYTES]).unwrap();
+            writer.finish().ok().map(|()| file)
+        };
+        let greedy = Vec::from_iter(std::iter::from_fn(|| spill_a_block(100)));
+        assert!(greedy.len() == 14 && spill_a_block(101).is_some());
     }
 }

@@ -8,7 +8,7 @@
 //! Planning does not yield at all. So the pool for small queries has one thread more than any role but `silt` may use at once,
 //! and a statement that is slow to plan [leaves the pool](super::long_polls).
 //!
-//! Large queries also pass through [admission control](super::admission).
+//! Large queries also pass through [admission control](super::admission), and under a flood any query may be [shed](super::shedding).
 //!
 //! A simulated host has no threads, so there every pool is the runtime that the engine was made on.
 
@@ -22,6 +22,7 @@ use std::time::Instant;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
+use datafusion::prelude::SessionConfig;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -39,8 +40,10 @@ use tokio_util::task::AbortOnDropHandle;
 use super::admission::{Holdup, QueryAdmission};
 use super::fairness::{self, CpuAccount, CpuLedger, Demotion};
 use super::long_polls;
+use super::outlines::{Outline, Outlines};
 use super::progress::QueryProgress;
 use super::queue_length::QueueLength;
+use super::shedding::{RoleLoad, Shedding};
 use crate::settings::EngineSettings;
 
 /// Plans are walked recursively, so stacks are large. This takes address space, and memory only as it is used.
@@ -53,6 +56,45 @@ const SLOW_ROLES: usize = 4;
 pub struct TaskThreads {
     pub planning: Handle,
     pub running: Handle,
+    /// For long work that no client is waiting for. Wrap it in [`Self::giving_way`].
+    pub demoted: Handle,
+    ledger: Arc<CpuLedger>,
+}
+
+impl TaskThreads {
+    /// Makes a task that belongs to no query count towards how busy the cores are.
+    pub fn metered<F: Future>(&self, task: F) -> impl Future<Output = F::Output> + use<F> {
+        self.ledger.clone().metered(Box::pin(task), drop)
+    }
+
+    /// Makes a task on the demoted threads rest while queries need the cores.
+    pub fn giving_way<F: Future>(&self, task: F) -> impl Future<Output = F::Output> + use<F> {
+        self.ledger.clone().giving_way(Box::pin(task))
+    }
+}
+
+/// Learns from one query whether those of its [outline](super::outlines) need admission. Keep it until the query has ended.
+pub struct OutlineWatch {
+    /// Absent unless the node is overloaded.
+    outline: Option<(Outline, Outlines)>,
+    account: Option<Arc<CpuAccount>>,
+}
+
+impl OutlineWatch {
+    /// Names the query's session.
+    #[must_use]
+    pub fn of(mut self, session: &SessionConfig) -> Self {
+        self.account = self.outline.as_ref().and_then(|_| session.get_extension());
+        self
+    }
+}
+
+impl Drop for OutlineWatch {
+    fn drop(&mut self) {
+        if let Some(((outline, outlines), account)) = self.outline.as_ref().zip(self.account.as_ref()) {
+            outlines.note(*outline, account.first_queue());
+        }
+    }
 }
 
 pub struct Threads {
@@ -66,8 +108,12 @@ pub struct Threads {
     spare_threads: Arc<Semaphore>,
     large: ThreadPool,
     demoted: ThreadPool,
+    /// One thread, so that no query's task queues behind a long step of upkeep. It has the priority of scans, since a busy node needs its summaries most.
+    summaries: ThreadPool,
     ledger: Arc<CpuLedger>,
     admission: QueryAdmission,
+    shedding: Shedding,
+    outlines: Outlines,
     queue: Arc<Mutex<QueueLength>>,
     /// Each large query that has started holds a clone, so the reference count is their number plus one.
     running: Arc<()>,
@@ -84,6 +130,7 @@ impl Threads {
             ThreadPriority::Background.adopt();
             fairness::join_demoted_pool();
         })?;
+        let summaries = ThreadPool::start("summaries", 1, 0, cores, || ThreadPriority::Scan.adopt())?;
         // A simulation must not depend on how long its work really takes.
         let ledger = match settings.demote_after {
             _ if cores.are_simulated() => CpuLedger::new(fairness::SIMULATED_CORES, None),
@@ -101,8 +148,11 @@ impl Threads {
             spare_threads: Arc::new(Semaphore::new(SLOW_ROLES * count)),
             large,
             demoted,
+            summaries,
             ledger,
             admission,
+            shedding: Shedding::new(count, settings.max_queue_wait),
+            outlines: Outlines::default(),
             queue,
             running: Arc::default(),
         })
@@ -118,7 +168,16 @@ impl Threads {
 
     /// The threads for the tasks that this node runs for other nodes' queries.
     pub fn for_tasks(&self) -> TaskThreads {
-        TaskThreads { planning: self.small.handle.clone(), running: self.large.handle.clone() }
+        TaskThreads {
+            planning: self.small.handle.clone(),
+            running: self.large.handle.clone(),
+            demoted: self.demoted.handle.clone(),
+            ledger: self.ledger.clone(),
+        }
+    }
+
+    pub(super) fn for_summaries(&self) -> Handle {
+        self.summaries.handle.clone()
     }
 
     pub fn queries_waiting(&self) -> f64 {
@@ -126,6 +185,16 @@ impl Threads {
         let beside_one = Arc::strong_count(&self.running).saturating_sub(2) as u32;
         let waiting = if self.large.has_idle_thread() && self.demoted.has_idle_thread() { 0 } else { beside_one };
         self.queue.lock().length(Instant::now(), waiting)
+    }
+
+    /// Refuses a role's new query if the node is too busy even to plan it.
+    pub fn check_room_for(&self, role: RoleId, sql: Option<&str>) -> Result<OutlineWatch> {
+        let outline = sql.filter(|_| self.admission.has_lately_refused()).and_then(|sql| Outline::of(role, sql));
+        if let Some(queue) = outline.and_then(|outline| self.outlines.queue_of(outline)) {
+            self.admission.check(queue)?;
+        }
+        self.shedding.check(role, &self.admission)?;
+        Ok(OutlineWatch { outline: outline.map(|outline| (outline, self.outlines.clone())), account: None })
     }
 
     /// Starts a role's `work` at once, in the pool for small queries. Dropping the returned future stops it.
@@ -136,12 +205,15 @@ impl Threads {
     ) -> impl Future<Output = Result<T>> + use<T, F> {
         let mut turns = self.turns_of(role).map(|own| ThreadTurns::new(own, self.shared_turns.clone()));
         let spare_threads = self.small.owned.is_some().then(|| self.spare_threads.clone());
-        self.spawn(&self.small, Instant::now(), async move {
+        let load = self.shedding.load_of(role);
+        let mut unstarted = Some(load.unstarted.join());
+        self.spawn(&self.small, Instant::now(), Some(load), async move {
             let mut work = pin!(cancel::Scope::current().or_when(long_polls::make_way).enclose(work));
             poll_fn(|context| {
                 // A turn lasts for one poll, so work that waits for anything holds none.
                 let [_own_turn, shared_turn] =
                     if let Some(turns) = &mut turns { ready!(turns.poll_take(context)) } else { [None, None] };
+                unstarted.take();
                 match &spare_threads {
                     Some(spare_threads) => {
                         long_polls::watch(shared_turn, spare_threads, || work.as_mut().poll(context))
@@ -180,7 +252,7 @@ impl Threads {
         let admitted = async move {
             let start = || async {
                 let _running = Arc::clone(&threads.running);
-                threads.spawn(&threads.large, queued, work).await
+                threads.spawn(&threads.large, queued, None, work).await
             };
             let holdup = || match output.capacity() {
                 0 => Holdup::Client,
@@ -190,7 +262,7 @@ impl Threads {
             threads.admission.run(&account, holdup, start).await
         };
         // The caller may have to wait for its role's turn. It could not give back a permit meanwhile, and other roles need those.
-        if self.takes_turns(role) { self.spawn(&self.small, queued, admitted).await } else { admitted.await }
+        if self.takes_turns(role) { self.spawn(&self.small, queued, None, admitted).await } else { admitted.await }
     }
 
     /// Starts `work` at once in the pool for large queries. It is for the hedge of a query that was already admitted,
@@ -199,16 +271,18 @@ impl Threads {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        self.spawn(&self.large, Instant::now(), work).await
+        self.spawn(&self.large, Instant::now(), None, work).await
     }
 
     fn spawn<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         pool: &ThreadPool,
         queued: Instant,
+        load: Option<Arc<RoleLoad>>,
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
         let queue = Arc::clone(&self.queue);
+        let work = self.ledger.clone().metered(Box::pin(work), move |used| load.iter().for_each(|it| it.add(used)));
         let (scope, guard) = cancel::Scope::current().guarded();
         let task = pool.handle.spawn(scope.enclose(stall::inherit(memory::inherit(async move {
             metrics::histogram!("silt_query_queue_seconds").record(queued.elapsed());

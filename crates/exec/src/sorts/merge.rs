@@ -31,7 +31,11 @@ pub(super) fn keys_of(batch: &RecordBatch) -> &BinaryArray {
 }
 
 /// The first bytes of a key, which decide most comparisons.
-pub(super) fn prefix_of(key: &[u8]) -> u128 {
+#[inline]
+pub(crate) fn prefix_of(key: &[u8]) -> u128 {
+    if let Some(first) = key.first_chunk() {
+        return u128::from_be_bytes(*first);
+    }
     let mut prefix = [0; 16];
     let len = key.len().min(prefix.len());
     prefix[..len].copy_from_slice(&key[..len]);

@@ -9,6 +9,7 @@
 //!
 //! A sort for only a few rows stays DataFusion's, which keeps them in a heap.
 
+mod held;
 mod merge;
 mod row_sizes;
 mod sorter;
@@ -30,6 +31,7 @@ use datafusion::physical_plan::{
 use futures::{TryStreamExt, stream};
 use silt_sql::plan_walk::Walk;
 
+pub(crate) use self::merge::prefix_of;
 use self::sorter::Sorter;
 use crate::Plan;
 
@@ -167,13 +169,26 @@ mod tests {
                         arrow_cast(repeat(md5(value::text), CASE WHEN value % 5000 = 4999 THEN 900 ELSE value % 3 END), 'Utf8View') AS text,
                         make_array(arrow_cast(md5((value % 50)::text), 'Utf8View'), NULL) AS list
                     FROM range(30000)";
-        for order in ["n DESC, id", "text, id DESC", "list DESC, n NULLS FIRST, id", "repeat(text, 3), id LIMIT 10500"]
-        {
+        for order in [
+            "n DESC, id",
+            "text, id DESC",
+            "list DESC, n NULLS FIRST, id",
+            "repeat(text, 3), id LIMIT 10500",
+            "repeat('x', 70) || n, -id",
+        ] {
             let query = format!("SELECT * FROM ({rows}) ORDER BY {order}");
             let expected = rows_of(&query, None).await;
             for memory_bytes in [1 << 30, 4 << 20, 640 << 10] {
                 assert!(rows_of(&query, Some(memory_bytes)).await == expected, "{order} in {memory_bytes} bytes");
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn rows_that_are_sorted_in_several_pieces_come_in_order() {
+        for order in ["value * 7919 % 1009, value DESC", "value % 2, md5((value % 1000)::text), value DESC"] {
+            let query = format!("SELECT value FROM range(600000) ORDER BY {order}");
+            assert!(rows_of(&query, Some(1 << 30)).await == rows_of(&query, None).await, "{order}");
         }
     }
 }

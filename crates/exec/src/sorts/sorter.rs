@@ -1,5 +1,5 @@
-//! Sorts one partition. Each slice of the input is sorted as it comes, and is held for as long as the pool allows. Then
-//! all that is held is merged into one *run* on disk. At the end the runs are merged, as many at a time as there is room for.
+//! Sorts one partition. Each slice of the input is given its keys as it comes, and is held for as long as the pool allows. Then
+//! all that is [`held`] is sorted into one *run* on disk. At the end the runs are merged, as many at a time as there is room for.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -19,8 +19,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_scan::join_output::compact_strings;
 
+use super::held::{self, BYTES_PER_ROW, MAX_SLICE_ROWS, MAX_SLICES};
 use super::key_fields;
-use super::merge::{BatchBounds, SortedBatches, keys_of, merge, prefix_of};
+use super::merge::{BatchBounds, SortedBatches, keys_of, merge};
 use super::row_sizes::row_sizes;
 
 /// A batch may take this fraction of its partition's share of the query's memory, within the bounds below.
@@ -31,8 +32,8 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 /// ones grow by at most this factor.
 const FIRST_SLICE_ROWS: usize = 256;
 const SLICE_GROWTH: usize = 8;
-/// What a merge takes for each batch that it has in hand, beside the batch itself and the sizes of its rows.
-const CURSOR_BYTES: usize = 512;
+/// What a slice takes beside its rows.
+const SLICE_BYTES: usize = 512;
 /// Each run is an open file. Once there are this many, the shortest are merged.
 const MAX_RUNS: usize = 32;
 const MAX_RUNS_MERGED: usize = 16;
@@ -126,7 +127,7 @@ impl Sorter {
                 bytes < self.bounds.bytes
             };
             let rows = sizes[start..].iter().take(self.slice_rows).take_while_inclusive(fits).count();
-            let slice = self.sorted(&batch.slice(start, rows), bytes)?;
+            let slice = self.keyed(&batch.slice(start, rows), bytes)?;
             start += rows;
             if slice.num_rows() > 0 {
                 self.hold(slice).await?;
@@ -135,26 +136,25 @@ impl Sorter {
         Ok(())
     }
 
-    /// The rows of a slice that may be wanted, in order and with their keys.
-    fn sorted(&mut self, slice: &RecordBatch, bytes: usize) -> Result<RecordBatch> {
+    /// The rows of a slice that may be wanted, with their keys. They are a copy, so they keep no other rows alive.
+    fn keyed(&mut self, slice: &RecordBatch, bytes: usize) -> Result<RecordBatch> {
         let _timer = self.metrics.elapsed_compute().timer();
         let values: Vec<_> = self.order.iter().map(|key| key.evaluate_to_sort_column(slice)).try_collect()?;
         let keys = self.converter.convert_columns(&values.into_iter().map(|key| key.values).collect_vec())?;
         let keys = keys.try_into_binary()?;
         let row_bytes = (bytes + keys.values().len()).div_ceil(slice.num_rows()).max(1);
-        self.slice_rows = (self.bounds.bytes / row_bytes).clamp(1, self.slice_rows * SLICE_GROWTH);
+        self.slice_rows = (self.bounds.bytes / row_bytes).clamp(1, MAX_SLICE_ROWS.min(self.slice_rows * SLICE_GROWTH));
 
         let rows = (0..slice.num_rows() as u32).map(|row| (keys.value(row as usize), row));
         let wanted = rows.filter(|(key, _)| self.cutoff.as_deref().is_none_or(|cutoff| *key < cutoff));
-        let order = wanted.map(|(key, row)| (prefix_of(key), key, row)).sorted_unstable();
-        let order = UInt32Array::from_iter_values(order.map(|(.., row)| row));
+        let wanted = UInt32Array::from_iter_values(wanted.map(|(_, row)| row));
         let columns = slice.columns().iter().cloned().chain([Arc::new(keys) as _]).collect();
-        compact_strings(take_record_batch(&RecordBatch::try_new(self.keyed_schema.clone(), columns)?, &order)?)
+        compact_strings(take_record_batch(&RecordBatch::try_new(self.keyed_schema.clone(), columns)?, &wanted)?)
     }
 
     async fn hold(&mut self, slice: RecordBatch) -> Result<()> {
-        let bytes = slice.get_array_memory_size() + slice.num_rows() * size_of::<usize>() + CURSOR_BYTES;
-        if self.memory.try_grow(bytes).is_err() {
+        let bytes = slice.get_array_memory_size() + slice.num_rows() * BYTES_PER_ROW + SLICE_BYTES;
+        if self.held.len() == MAX_SLICES || self.memory.try_grow(bytes).is_err() {
             self.spill_held().await?;
             if self.runs.len() >= MAX_RUNS {
                 self.merge_shortest_runs().await?;
@@ -167,7 +167,8 @@ impl Sorter {
 
     async fn finish(&mut self) -> Result<SortedBatches> {
         if self.runs.is_empty() {
-            return self.merge_held().await;
+            // Nothing will compare these rows again. But a batch must have a column.
+            return Ok(self.sort_held(self.schema.fields().len().max(1)).await);
         }
         self.spill_held().await?;
         loop {
@@ -180,13 +181,19 @@ impl Sorter {
     }
 
     async fn spill_held(&mut self) -> Result<()> {
-        let merged = self.merge_held().await?;
-        self.spill(merged).await
+        let sorted = self.sort_held(self.keyed_schema.fields().len()).await;
+        self.spill(sorted).await
     }
 
-    async fn merge_held(&mut self) -> Result<SortedBatches> {
-        let slices = self.held.drain(..).map(|slice| stream::iter([Ok(slice)]).boxed()).collect();
-        merge(slices, self.bounds, self.fetch, self.metrics.elapsed_compute().clone()).await
+    async fn sort_held(&mut self, columns: usize) -> SortedBatches {
+        held::sort(
+            std::mem::take(&mut self.held),
+            columns,
+            self.bounds,
+            self.fetch,
+            self.metrics.elapsed_compute().clone(),
+        )
+        .await
     }
 
     async fn merge_shortest_runs(&mut self) -> Result<()> {

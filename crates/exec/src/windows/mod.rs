@@ -11,11 +11,17 @@
 //!
 //! An aggregate such as `array_agg` can return far more than it reads, so its [`results`] are counted as well.
 //! And a copy can find [`calendar_frames`], which DataFusion cannot, and be given some [`peers`] in one batch.
+//!
+//! Ranks, `lag` and `lead` are computed in [`one_pass`] instead, and [`leaders`] spares a window the rows that a filter on its ranks would drop.
 
 mod calendar_frames;
 mod copied_texts;
+mod leaders;
+mod one_pass;
 mod peers;
 mod results;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -45,6 +51,8 @@ use silt_sql::batch_rows::{MAX_BATCH_ROWS, shortened};
 use silt_sql::plan_walk::Walk;
 
 use self::copied_texts::{copy_texts, with_types};
+pub use self::leaders::{LeadersExec, WantedPlaces, keep_leaders};
+use self::one_pass::OnePass;
 use crate::Plan;
 
 type WindowOutput = BoxStream<'static, Result<RecordBatch>>;
@@ -285,7 +293,9 @@ impl ExecutionPlan for CountedWindowExec {
         let output = if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
             let mut input = bounded.input().execute(partition, context.clone())?;
             let (calls, order, schema) = (bounded.window_expr(), bounded.input_order_mode.clone(), self.schema());
-            if calls.iter().any(|call| calendar_frames::needs_whole_partition(&**call, &schema)) {
+            if let Some(one_pass) = OnePass::of(bounded) {
+                one_pass.run(input)
+            } else if calls.iter().any(|call| calendar_frames::needs_whole_partition(&**call, &schema)) {
                 WindowRunner::new(calls, &order, input.schema(), context)?.run_by_partitions(input)
             } else {
                 if batch_rows < MAX_BATCH_ROWS {

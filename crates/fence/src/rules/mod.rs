@@ -166,7 +166,7 @@ pub(crate) fn judge(sightings: Sightings) -> FenceResult<Grounds> {
 }
 
 /// One record alone proves nothing: its put may have been under way when the store restarted without its disk.
-pub(crate) fn is_established(records: usize) -> bool {
+fn is_established(records: usize) -> bool {
     records > 1
 }
 

@@ -22,18 +22,12 @@ use crate::rewrite::OutputShape;
 
 /// How many files one entry of the log announces.
 const FILES_PER_ANNOUNCEMENT: usize = 256;
-/// A stretch that needs this much memory makes a file of full size, for rows of a hundred bytes or so.
-const AMPLE_STRETCH_BYTES: u64 = 768 << 20;
-
 impl TableLoader {
     /// Whether a table has no rows and no markers at a snapshot that was just taken. A write since then may go unnoticed,
     /// but it also keeps a bulk load from committing.
     pub async fn is_empty(&self, snapshot: &Snapshot, table: &Table) -> Result<bool> {
         let crate::Context { log, delta, .. } = &self.context;
-        let has_markers_in_files = |catalog: &Catalog| {
-            let tablets = catalog.tables.get(&table.id).into_iter().flat_map(|table| catalog.tablets_of(table));
-            tablets.flat_map(|tablet| tablet.files.values()).any(|file| file.index.markers > 0)
-        };
+        let has_markers_in_files = |catalog: &Catalog| catalog.files_of(table.id).any(|file| file.index.markers > 0);
         let catalog = &snapshot.catalog;
         for (tablet, stats) in catalog.tablets_of(table).zip(delta.table_stats(catalog, table, snapshot.lsn).await?) {
             let dead: BTreeMap<_, _> = stats.file_dead.iter().copied().collect();
@@ -99,6 +93,9 @@ impl TableLoader {
         }
         let rewritten = self.run_phase(open, LoadPhase::RemovingDuplicates, &removals, |_| Ok(())).await?;
         files.extend(rewritten.into_iter().flat_map(number));
+        if open.load.appends_to.is_some() {
+            self.check_can_append(open, &files).await?;
+        }
         self.announce(open, files).await
     }
 
@@ -121,10 +118,7 @@ impl TableLoader {
         shuffled: &[ShuffleObject],
         shape: impl Fn(HashRange) -> OutputShape,
     ) -> Vec<WriteFiles> {
-        // A node should run a task for each core, but not if that makes for small files.
-        let memory_bytes = self.settings.memory_bytes;
-        let for_each_core = memory_bytes / (self.context.host.cores.background_threads() as u64 + 1);
-        let max_bytes = for_each_core.max(AMPLE_STRETCH_BYTES.min(memory_bytes / 2)).min(2 * AMPLE_STRETCH_BYTES);
+        let max_bytes = write::max_stretch_bytes(self.settings.memory_bytes);
         let mut tasks = Vec::new();
         for (tablet, hashes) in load.hash_ranges().into_iter().enumerate() {
             let parcels = shuffled.iter().filter_map(|object| object.parcel(tablet)).collect();

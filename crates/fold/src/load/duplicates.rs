@@ -52,13 +52,18 @@ impl Request for FindDuplicates {
 
 impl LoadTask for FindDuplicates {
     fn memory_bytes(&self) -> u64 {
-        let merging: u64 = self.files.iter().map(|&(.., rows)| CURSOR_BYTES + u64::from(rows) / 8).sum();
-        merging + self.input_bytes().min(2 * READ_BYTES * REQUESTS_AT_ONCE as u64)
+        let losers_bytes: u64 = self.files.iter().map(|&(.., rows)| u64::from(rows) / 8).sum();
+        losers_bytes + merging_bytes(self.files.len(), self.input_bytes())
     }
 
     fn input_bytes(&self) -> u64 {
         self.files.iter().map(|(_, index, _)| index.size_bytes).sum()
     }
+}
+
+/// The memory that it takes to merge this many indexes, of this size in all.
+pub(super) fn merging_bytes(indexes: usize, size_bytes: u64) -> u64 {
+    CURSOR_BYTES * indexes as u64 + size_bytes.min(2 * READ_BYTES * REQUESTS_AT_ONCE as u64)
 }
 
 /// Writes a file again without the rows of its bitmap.
@@ -109,12 +114,7 @@ pub(super) async fn find(loader: TableLoader, task: FindDuplicates) -> Result<Ve
     let _memory = loader.reserve(task.memory_bytes()).await?;
     let Context { host, log, store, .. } = &loader.context;
     let copies = copy_to_disk(&loader.context, task.files.iter().map(|(_, index, _)| index).collect()).await?;
-    let open = |copy: IndexCopy| {
-        let size_bytes = copy.bytes.end - copy.bytes.start;
-        IndexReader::open(copy, size_bytes, PageBudget::new(0))
-    };
-    let losers =
-        host.cores.background(move || losers(&copies.into_iter().map(open).collect::<Result<Vec<_>>>()?)).await?;
+    let losers = host.cores.background(move || losers(&open_all(copies)?)).await?;
 
     let (epoch, attempt) = (log.latest().catalog.epoch, host.random.next_u64());
     let losers = task.files.iter().map(|&(file, ..)| file).zip(losers).filter(|(_, dead)| !dead.is_empty());
@@ -174,7 +174,7 @@ fn losers(indexes: &[IndexReader]) -> Result<Vec<RoaringBitmap>> {
 }
 
 /// One of the indexes in a scratch file.
-struct IndexCopy {
+pub(super) struct IndexCopy {
     file: Arc<NamelessFile>,
     bytes: Range<u64>,
 }
@@ -185,8 +185,17 @@ impl Source for IndexCopy {
     }
 }
 
+/// It blocks.
+pub(super) fn open_all(copies: Vec<IndexCopy>) -> Result<Vec<IndexReader>> {
+    let open = |copy: IndexCopy| {
+        let size_bytes = copy.bytes.end - copy.bytes.start;
+        IndexReader::open(copy, size_bytes, PageBudget::new(0))
+    };
+    copies.into_iter().map(open).collect()
+}
+
 /// A tablet's indexes may not fit in memory, so they are merged from the local disk.
-async fn copy_to_disk(context: &Context, indexes: Vec<&KeyIndex>) -> Result<Vec<IndexCopy>> {
+pub(super) async fn copy_to_disk(context: &Context, indexes: Vec<&KeyIndex>) -> Result<Vec<IndexCopy>> {
     let Context { host, store, .. } = context;
     let file = NamelessFile::create(host).await?;
 

@@ -9,12 +9,14 @@
 //!                           └─▶ the coordinator's write set, and so the log
 //! ```
 //!
-//! The upper path is a **bulk load**, and is only for a table with no rows and no markers. Its files become the table's base
-//! without passing through the log or the delta. They have one row for each key, and no dead rows.
+//! The upper path is a **bulk load**, and is only for a table with no rows and no markers, or else for keys that the table
+//! has never had. Its files join the table's base without passing through the log or the delta.
+//! They have one row for each key, and no dead rows.
 //!
 //! | module | what it holds |
 //! |---|---|
 //! | [`bulk`] | The phases of a bulk load, in order. |
+//! | [`append`] | What a bulk load must make sure of if its table has rows. |
 //! | [`shuffle`] | How rows pass from the tasks that read them to the tasks that write them. |
 //! | [`write`](mod@write) | Writing one tablet's rows from one stretch of the input as files. |
 //! | [`duplicates`] | Keys that are in more than one stretch. |
@@ -22,6 +24,7 @@
 //!
 //! Reading the input needs SQL's types, so those tasks belong to the transaction manager.
 
+mod append;
 mod bulk;
 mod duplicates;
 mod shuffle;
@@ -37,6 +40,7 @@ pub use self::shuffle::{ShuffleObject, ShuffleTarget, ShuffleWriter};
 pub use self::tasks::{LoadTask, TableLoader};
 #[cfg(test)]
 pub(crate) use self::{
+    append::FindOldKey,
     duplicates::{FindDuplicates, RemoveDuplicates},
     shuffle::SEGMENT,
     write::WriteFiles,
@@ -46,6 +50,7 @@ impl TableLoader {
     /// Makes this node run the tasks of bulk loads.
     pub fn serve(&self, routes: &mut Routes) {
         routes.on(self, write::write_files);
+        routes.on(self, append::find_old_key);
         routes.on(self, duplicates::find);
         routes.on(self, duplicates::remove);
     }

@@ -29,10 +29,10 @@ pub(crate) const SEGMENT: Format = Format { name: "a parcel of a load's rows", m
 const MAX_COMPRESSION: usize = 256;
 
 /// Where a reading task sends its rows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShuffleTarget {
     load: JobId,
-    tablets: u32,
+    hash_ranges: Vec<HashRange>,
     is_bulk: bool,
     /// How many bytes of rows go into one object.
     object_bytes: u64,
@@ -47,14 +47,14 @@ pub struct ShuffleObject {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ParcelSize {
-    stored_bytes: u32,
+    pub stored_bytes: u32,
     pub plain_bytes: u32,
     pub rows: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ShuffleParcel {
-    extent: Extent,
+    pub extent: Extent,
     pub size: ParcelSize,
 }
 
@@ -146,15 +146,15 @@ pub struct ShuffleWriter {
 
 impl ShuffleWriter {
     pub fn new(loader: &TableLoader, target: ShuffleTarget, schema: &Schema) -> Self {
-        let hash_ranges = HashRange::ALL.divide(target.tablets);
+        let hash_ranges = target.hash_ranges.clone();
         let builders = hash_ranges.iter().map(|_| BatchBuilder::default()).collect();
         Self {
             loader: loader.clone(),
-            target,
             attempt: loader.context.host.random.next_u64(),
             gathered: Some(Gathered { hash_ranges, builders, size_bytes: 0 }),
             origin: (TableId::ZERO, SchemaVersion::ZERO),
             max_rows: if target.is_bulk { 2 * target.object_bytes / least_row_bytes(schema) } else { u64::MAX },
+            target,
             rows: 0,
             objects: Vec::new(),
             upload: None,
@@ -163,7 +163,7 @@ impl ShuffleWriter {
 
     pub async fn write(&mut self, batch: Batch) -> Result<()> {
         self.origin = (batch.table, batch.schema);
-        // The table of a bulk load is empty. Any other load may be changing a row whose key is from before the limit.
+        // The keys of a bulk load are new. Any other load may be changing a row whose key is from before the limit.
         if self.target.is_bulk && Footprint::of(&batch).longest_key_bytes > MAX_KEY_BYTES {
             return Err(key_too_long());
         }
@@ -224,7 +224,7 @@ impl TableLoader {
         let object_bytes = self.settings.shuffle_bytes.min(self.settings.memory_bytes / 16);
         ShuffleTarget {
             load: open.load.id,
-            tablets: open.load.bulk.map_or(1, |bulk| bulk.tablets),
+            hash_ranges: open.load.hash_ranges(),
             is_bulk: open.load.bulk.is_some(),
             object_bytes,
         }

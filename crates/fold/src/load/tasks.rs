@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use silt_core::catalog::{Catalog, Member, MemberState};
+use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, NodeName, Result};
 use silt_host::rpc::Request;
 use silt_host::stall::note_progress;
@@ -119,7 +120,7 @@ impl TableLoader {
                     open.note_progress(|it| it.tasks_done += 1);
                     note_progress();
                 }
-                Err(error) if matches!(error.kind, ErrorKind::Invalid(_)) => return Err(error),
+                Err(error) if would_fail_anywhere(&error) => return Err(error),
                 Err(error) => {
                     tracing::warn!(load = %open.load.id, node = %name, %error, "a task of a load failed");
                     metrics::counter!("silt_load_tasks_failed_total").increment(1);
@@ -144,7 +145,7 @@ impl TableLoader {
     }
 
     /// Fails if the snapshot shows that the load is in vain, so that it need not run to its end to find that out.
-    fn check_can_commit(&self, open: &OpenLoad, snapshot: &silt_log::Snapshot) -> Result<()> {
+    pub(super) fn check_can_commit(&self, open: &OpenLoad, snapshot: &silt_log::Snapshot) -> Result<()> {
         let load = &open.load;
         if snapshot.catalog.next.job <= load.id {
             // The snapshot is from before the load began.
@@ -211,6 +212,11 @@ impl TableLoader {
             () = lost => Err(Error::retry(format!("{} was lost during the load; nothing was written", node.name))),
         }
     }
+}
+
+/// A full disk is only one node's.
+fn would_fail_anywhere(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Invalid(state) if state != SqlState::DISK_FULL)
 }
 
 impl NodeTasks {

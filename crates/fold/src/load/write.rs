@@ -21,6 +21,8 @@ use super::tasks::{LoadTask, TableLoader};
 use crate::rewrite::{OutputShape, Rewrite, SortedBlock, SortedRun};
 
 const SEGMENTS_AT_ONCE: usize = 16;
+/// A stretch that needs this much memory makes a file that compaction leaves alone, even in a tablet of any size.
+const AMPLE_STRETCH_BYTES: u64 = 1536 << 20;
 /// What sorting and indexing a row takes beyond its values.
 const ROW_OVERHEAD_BYTES: u64 = 200;
 /// Rows are turned into columns this many at a time, so that they stay in the processor's cache.
@@ -52,6 +54,11 @@ impl LoadTask for WriteFiles {
 fn memory_for(parcel: &ShuffleParcel, schema: &Schema) -> u64 {
     let rows = u64::from(parcel.size.rows);
     (3 * u64::from(parcel.size.plain_bytes)).max(2 * rows * least_row_bytes(schema)) + ROW_OVERHEAD_BYTES * rows
+}
+
+/// Small files would all be written again, so large stretches come before a task for each core. But a node can always run two.
+pub(super) fn max_stretch_bytes(node_memory_bytes: u64) -> u64 {
+    AMPLE_STRETCH_BYTES.min(node_memory_bytes / 2)
 }
 
 /// Divides a tablet's parcels into stretches of about equal size, which each need at most `max_memory_bytes` or so.
@@ -170,9 +177,35 @@ mod tests {
 
     use proptest::prelude::*;
     use silt_core::change::{BatchBuilder, Change};
-    use silt_core::{SchemaVersion, TableId};
+    use silt_core::{ColumnType, Datum, Extent, FileId, JobId, ObjectName, SchemaVersion, TableId};
 
     use super::*;
+    use crate::FoldSettings;
+    use crate::load::shuffle::ParcelSize;
+    use crate::plan::compaction::Candidate;
+
+    #[test]
+    fn a_node_of_eight_gibibytes_writes_files_of_narrow_rows_that_stay_when_a_seventh_of_them_are_dead() {
+        let names = Vec::from_iter((0..19).map(|column| format!("c{column}")));
+        let schema = Schema::new(&Vec::from_iter(names.iter().map(|name| (&**name, ColumnType::BigInt))), 1);
+        let extent = Extent { object: ObjectName::cluster(), bytes: 0..1 };
+        let parcel = ShuffleParcel { extent, size: ParcelSize { stored_bytes: 1, plain_bytes: 750_000, rows: 10_000 } };
+        let stretches = stretches(vec![parcel; 1600], &schema, max_stretch_bytes(2976 << 20));
+        let settings = FoldSettings::default();
+        for keys in stretches.iter().map(|parcels| 10_000 * parcels.len() as u64) {
+            let file = Candidate {
+                id: FileId { job: JobId(1), serial: 0 },
+                size_bytes: 28 * keys,
+                block_bytes: 1,
+                keys,
+                markers: 0,
+                dead_fraction: 1.0 / 7.0,
+                min: Datum::Null,
+                max: Datum::Null,
+            };
+            assert!(keys <= settings.max_file_keys && !file.is_small(settings.max_file_bytes, &settings), "{keys}");
+        }
+    }
 
     proptest! {
         #[test]

@@ -174,7 +174,11 @@ mod tests {
             }
         };
         let files = files.into_iter().zip(0..).map(candidate).collect_vec();
-        choose(&files, FULL, &FoldSettings::default()).iter().map(|id| id.serial).sorted().collect()
+        choose(&files, FULL, &FoldSettings { fan_in: 6, ..FoldSettings::default() })
+            .iter()
+            .map(|id| id.serial)
+            .sorted()
+            .collect()
     }
 
     fn history() -> impl Iterator<Item = (u64, f64, i64, i64)> {

@@ -201,7 +201,12 @@ impl JobPlanner<'_> {
             } else if !plan_stats.has_delta && free.len() > 1 && fits_one_file {
                 (Reason::Upkeep, compaction::one_job(free, file_bytes, self.settings))
             } else {
-                (Reason::Upkeep, compaction::choose(&free, file_bytes, self.settings))
+                // Files in an older order come last, newest first, so that however many they are, the others are kept up.
+                let (sorted, unsorted): (Vec<_>, Vec<_>) =
+                    free.into_iter().partition(|file| tablet.files[&file.id].is_sorted_for(schema));
+                let chosen = Some(compaction::choose(&sorted, file_bytes, self.settings)).filter(|it| !it.is_empty());
+                let resorted = || compaction::one_job(unsorted.into_iter().rev(), file_bytes, self.settings);
+                (Reason::Upkeep, chosen.unwrap_or_else(resorted))
             };
             // A small file whose rows are dying fast would be rewritten every few seconds. Waiting lets them die.
             let can_wait = |order: &JobOrder| {

@@ -383,6 +383,7 @@ mod tests {
             index: KeyIndex { object: "index".into(), size_bytes, markers: 0, first_key, last_key, digest: None },
             columns: Vec::new().into(),
             bitmap: None,
+            sorted_by: Vec::new(),
         }
     }
 

@@ -56,7 +56,16 @@ pub fn settled_tablets(rows: u64, changes_per_second: f64, settings: &FoldSettin
 
 /// The split ranges for a table's only tablet, if the changes of one `rate_window` already call for the boldest split.
 /// Short of that there is no hurry, and to choose too few would mean rewriting the load.
-pub fn ranges_for_load(hashes: HashRange, changes: u64, settings: &FoldSettings) -> Option<Vec<HashRange>> {
+///
+/// The `applied` changes and the `coming` ones are not added up. The latter are known from heartbeats, so they may have
+/// been applied since.
+pub fn ranges_for_load(
+    hashes: HashRange,
+    applied: u64,
+    coming: u64,
+    settings: &FoldSettings,
+) -> Option<Vec<HashRange>> {
+    let changes = applied.max(coming);
     let split_ranges = split_ranges(hashes, 0, changes as f64 / settings.rate_window.as_secs_f64(), settings)?;
     (hashes == HashRange::ALL && split_ranges.len() == MOST_CHILDREN as usize).then_some(split_ranges)
 }
@@ -80,11 +89,13 @@ mod tests {
 
     #[test]
     fn only_a_lone_tablet_splits_for_a_load_and_only_boldly() {
-        let children = |hashes, changes| {
-            ranges_for_load(hashes, changes, &FoldSettings::default()).map(|split_ranges| split_ranges.len())
+        let children = |hashes, applied, coming| {
+            ranges_for_load(hashes, applied, coming, &FoldSettings::default()).map(|split_ranges| split_ranges.len())
         };
-        assert_eq!(children(HashRange::ALL, 1_000_000), None);
-        assert_eq!(children(HashRange::ALL, 2_000_000), Some(8));
-        assert_eq!(children(HashRange::ALL.divide(4)[0], 100_000_000), None);
+        assert_eq!(children(HashRange::ALL, 1_000_000, 0), None);
+        assert_eq!(children(HashRange::ALL, 1_000_000, 1_000_000), None, "these may be the same changes");
+        assert_eq!(children(HashRange::ALL, 2_000_000, 0), Some(8));
+        assert_eq!(children(HashRange::ALL, 0, 2_000_000), Some(8));
+        assert_eq!(children(HashRange::ALL.divide(4)[0], 100_000_000, 0), None);
     }
 }

@@ -125,6 +125,7 @@ impl FileBuilder {
             index,
             columns: FileColumns::default(),
             bitmap: None,
+            sorted_by: self.schema.order_by.clone(),
         };
         if self.parquet.rows() > 0 {
             let written = self.parquet.finish()?;

@@ -105,12 +105,17 @@ impl Rewrite {
         Self { originals: Some(Arc::new(Originals { files, lost, version })), ..self }
     }
 
+    /// The data version whose bytes it writes.
+    fn version(&self) -> u16 {
+        self.originals.as_ref().map_or(DATA_VERSION, |originals| originals.version)
+    }
+
     /// Merges the runs into files that do not overlap each other. Another call makes other files.
     pub async fn merge(&mut self, runs: Vec<SortedRun>) -> Result<()> {
         self.builders.iter_mut().flatten().for_each(FileBuilder::end_rows);
         let cores = self.cores.clone();
         let schema = self.shape.schema.clone();
-        let encoder = FileWriter::new(&schema)?.encoder();
+        let encoder = FileWriter::new(&schema)?.encoder().as_of(self.version());
         let merge = Merge::new(runs.len(), self.shape.split_ranges.clone(), self.settings.max_block_bytes);
         let encoded = blocks(merge, runs, cores.clone()).map_ok(move |block| {
             let (cores, schema, encoder) = (cores.clone(), schema.clone(), encoder.clone());
@@ -196,9 +201,8 @@ impl Rewrite {
         let name = |extension| ObjectName::new(self.epoch, Publisher::Job(id.job), self.attempt, id.serial, extension);
         let (parquet_name, index_name) = (name("parquet"), name("index"));
         let (cores, store) = (self.cores.clone(), self.store.clone());
-        let originals = self.originals.clone();
+        let (originals, version) = (self.originals.clone(), self.version());
         self.uploads.spawn(async move {
-            let version = originals.as_ref().map_or(DATA_VERSION, |originals| originals.version);
             let finish = move || writing_as(version, || builder.finish(id, parquet_name, index_name));
             let (file, objects) = cores.background(finish).await?;
             if let Some(originals) = originals {

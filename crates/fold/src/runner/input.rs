@@ -64,9 +64,18 @@ impl JobReader {
         in_files.chain(self.view.chunks.iter().map(|chunk| chunk.rows - chunk.dead)).map(u64::from).sum()
     }
 
-    /// A run for each file that has a live row.
-    pub async fn file_runs(&self) -> Result<Vec<SortedRun>> {
-        let live = self.files.iter().map(Arc::as_ref).filter(|file| self.view.dead_in(file) < file.rows);
+    /// The files that are in the job's order, as runs, and the blocks of the other files and of the chunks.
+    pub async fn runs_and_blocks(&self) -> Result<(Vec<SortedRun>, BoxStream<'static, Result<SortedBlock>>)> {
+        let (sorted, unsorted) = futures::try_join!(self.file_runs(true), self.file_runs(false))?;
+        let blocks = stream::iter(unsorted.into_iter().map(|run| run.inputs).collect_vec()).flatten();
+        Ok((sorted, blocks.chain(self.chunk_blocks()).boxed()))
+    }
+
+    /// A run for each file that has a live row, and is or is not in the job's order.
+    async fn file_runs(&self, are_sorted: bool) -> Result<Vec<SortedRun>> {
+        let files =
+            self.files.iter().map(Arc::as_ref).filter(|file| file.is_sorted_for(&self.job.schema) == are_sorted);
+        let live = files.filter(|file| self.view.dead_in(file) < file.rows);
         let Context { store, host, .. } = &self.context;
         let run =
             |file| file_run(store.clone(), host.cores.clone(), self.job.schema.clone(), file, self.dead_in_file(file));
@@ -74,7 +83,7 @@ impl JobReader {
     }
 
     /// The chunks that have a live row, oldest first.
-    pub fn chunk_blocks(&self) -> BoxStream<'static, Result<SortedBlock>> {
+    fn chunk_blocks(&self) -> BoxStream<'static, Result<SortedBlock>> {
         let live = self.view.chunks.iter().filter(|chunk| chunk.dead < chunk.rows);
         let reads = live.map(|chunk| self.clone().chunk_block(chunk.clone())).collect_vec();
         stream::iter(reads).buffered(CHUNKS_AT_ONCE).boxed()

@@ -3,6 +3,7 @@
 
 use silt_core::catalog::{Catalog, Job};
 use silt_log::DeltaReport;
+use silt_part::BLOCK_ROWS;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::FoldSettings;
@@ -44,9 +45,11 @@ pub(super) fn needed_bytes(
     let delta_bytes = input_bytes.saturating_sub(files.iter().map(|file| file.size_bytes()).sum());
     let file_rows: u64 = files.iter().map(|file| u64::from(file.rows)).sum();
     let most_keys = settings.max_file_keys.min(file_rows + delta_bytes / DeltaReport::UNSPILLABLE_ROW_BYTES);
-    // The merge holds a decoded block of each file and reads the next ahead. It holds a slice of the chunks whole.
-    let inputs =
-        2 * files.iter().map(|file| file.block_bytes).sum::<u64>() + delta_bytes.min(settings.sort_buffer_bytes);
+    let unsorted = files.iter().filter(|file| !file.is_sorted_for(&job.schema));
+    let unsorted_bytes: u64 = unsorted.map(|file| file.block_bytes * u64::from(file.rows.div_ceil(BLOCK_ROWS))).sum();
+    // The merge holds a decoded block of each file and reads the next ahead. It holds a slice of what is unsorted whole.
+    let slice_bytes = (delta_bytes + unsorted_bytes).min(settings.sort_buffer_bytes);
+    let inputs = 2 * files.iter().map(|file| file.block_bytes).sum::<u64>() + slice_bytes;
     let encoders = job.schema.columns.len() as u64 * BYTES_PER_COLUMN;
     inputs + encoders + input_bytes.min(FILES_IN_MEMORY * file_bytes) + most_keys * BYTES_PER_KEY
 }

@@ -135,7 +135,8 @@ fn rewrite_for(context: &Context, catalog: &Catalog, job: &Job, file_bytes: u64)
 }
 
 async fn write_files(mut rewrite: Rewrite, inputs: &JobReader, delta_markers: Vec<Marker>) -> Result<Vec<Arc<File>>> {
-    rewrite.merge_with_blocks(inputs.file_runs().await?, inputs.chunk_blocks()).await?;
+    let (runs, blocks) = inputs.runs_and_blocks().await?;
+    rewrite.merge_with_blocks(runs, blocks).await?;
     rewrite.add_markers(delta_markers).await?;
     for file in inputs.files() {
         rewrite.add_markers(inputs.markers_of(file).await?).await?;

@@ -23,6 +23,9 @@ use super::verification::{VerifyObjects, verify};
 use super::{rewrite_for, write_files};
 use crate::{Context, soundness};
 
+/// A rewrite can give the bytes of every data version since this one.
+const OLDEST_REMADE_VERSION: u16 = 16;
+
 const LOOKS_AT_ONCE: usize = 32;
 
 /// Answered once the store has all that jobs have written for these tablets since the last checkpoint. The reply names those objects.
@@ -89,11 +92,14 @@ async fn remake_job(
             let rewrite = rewrite_for(context, &catalog, &job, file_bytes);
             write_files(rewrite.repeating(output.files.clone(), lost.clone(), version), &inputs, markers.clone())
         };
-        match write(DATA_VERSION).await {
-            // The job may be from just before an upgrade.
-            Err(error) if error.kind == ErrorKind::Corrupt => write(DATA_VERSION - 1).await?,
-            written => written?,
-        };
+        // The job may be from just before an upgrade, which may have skipped a release.
+        for version in (OLDEST_REMADE_VERSION..=DATA_VERSION).rev() {
+            match write(version).await {
+                Ok(_) => break,
+                Err(error) if error.kind == ErrorKind::Corrupt && version > OLDEST_REMADE_VERSION => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
     for name in lost {
         let mut object = Vec::new();

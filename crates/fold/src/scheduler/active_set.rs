@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use silt_core::{TabletId, UnixMillis};
+use silt_core::{TableId, TabletId, UnixMillis};
 use silt_log::Snapshot;
 
 #[derive(Default)]
@@ -18,11 +18,16 @@ pub(super) struct ActiveSet {
 }
 
 impl ActiveSet {
-    /// The tablets that were written, or have come, gone or changed, since the last round.
+    /// The tablets that were written or given a new sort key, or have come, gone or changed, since the last round.
     pub fn changed(&self, snapshot: &Snapshot) -> Vec<TabletId> {
         let catalog = &snapshot.catalog;
         let Some(seen) = &self.seen else { return catalog.tablets.keys().copied().collect() };
-        let written = snapshot.written_since(seen).filter_map(|table| catalog.tables.get(&table));
+        let is_reordered = |table: &TableId| {
+            let [old, new] = [&seen.catalog, catalog].map(|it| it.tables.get(table).map(|it| &it.schema.order_by));
+            old != new
+        };
+        let tables = snapshot.written_since(seen).chain(snapshot.tables_changed_since(seen).filter(is_reordered));
+        let written = tables.filter_map(|table| catalog.tables.get(&table));
         let tablets = written.flat_map(|table| table.tablets.values().copied());
         tablets.chain(snapshot.tablets_changed_since(seen)).collect()
     }

@@ -1,9 +1,9 @@
 //! Saves dropped and truncated tables for a checkpoint.
 //!
 //! Until then only the log has their last rows, so the checkpoint does not finish without them, however full the log is. There are
-//! three exceptions: history is off, an operator has given them up, or the store has lost something that they need.
+//! two exceptions: history is off, or an operator has given them up. Damage in the store is none, since the object may come back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use silt_core::catalog::{Catalog, Tablet};
@@ -92,9 +92,17 @@ impl DepartedSaver {
         }
         for (&table, error) in failures.iter().filter(|(_, error)| error.kind == ErrorKind::Corrupt) {
             // A store may hide an object for a moment.
-            if self.damaged_since.entry(table).or_insert_with(Instant::now).elapsed() >= settings.reply_timeout {
-                tracing::error!(%error, "a dropped or truncated table is damaged, so its last rows are given up");
-                let command = HistoryCommand::GiveUp { tables: BTreeSet::from([table]), why: error.message.clone() };
+            let has_lasted =
+                self.damaged_since.entry(table).or_insert_with(Instant::now).elapsed() >= settings.reply_timeout;
+            let is_noted = log
+                .latest()
+                .catalog
+                .history
+                .unsaved()
+                .any(|(it, unsaved)| it.stand_in == table && unsaved.damage.is_some());
+            if has_lasted && !is_noted {
+                tracing::error!(%error, "a dropped or truncated table is damaged: put the object back, or run DROP UNSAVED TABLES");
+                let command = HistoryCommand::NoteDamage { table, damage: error.message.clone() };
                 log.propose(Maintenance::History(command)).await?;
             }
         }

@@ -37,7 +37,8 @@ pub(super) async fn run(context: &Context, requests: &FoldRequests, traffic: &Tr
         key_sizes,
         monitors: BTreeMap::new(),
         active: ActiveSet::default(),
-        folded_through: None,
+        // The requests outlive a term as leader, and one that has been met must not fold everything again in the next.
+        folded_through: requests.progress.borrow().folded_through,
         running: BTreeMap::new(),
         calls: FuturesUnordered::new(),
         inquiries: Inquiries::default(),
@@ -124,7 +125,9 @@ impl Rewrites<'_> {
             budget_bytes: budgets.min().unwrap_or(u64::MAX),
             settings,
         };
-        let orders = within_schema_bytes(catalog, planner.orders());
+        let mut orders = within_schema_bytes(catalog, planner.orders());
+        orders
+            .retain(|it| it.plan.folds_delta || !catalog.is_being_appended_to(catalog.tablets[&it.plan.tablet].table));
         if reports.delta_pressure < settings.pressure_ratio && wanted.is_none() {
             let is_still = |monitor: &TabletMonitor| monitor.is_still() && monitor.is_current(&snapshot);
             for id in known.into_iter().filter(|id| is_still(&self.monitors[id]) && planner.is_idle(*id)) {
@@ -260,15 +263,16 @@ impl Rewrites<'_> {
         let aborts = orphaned.map(|job| (job.tablet, Maintenance::AbortJob { job: job.id }));
         let splits = known.iter().filter_map(|&id| {
             let (tablet, monitor) = (&catalog.tablets[&id], &self.monitors[&id]);
-            if tablet.split.is_some() || !catalog.folding {
+            if catalog.is_being_appended_to(tablet.table) {
+                return None;
+            } else if tablet.split.is_some() || !catalog.folding {
                 return can_finish_split(catalog, tablet).then_some((id, Maintenance::FinishSplit { tablet: id }));
             }
             let coming = incoming.iter().filter(|(table, _)| *table == tablet.table).map(|(_, changes)| changes);
-            let split_ranges =
-                split::ranges_for_load(tablet.hashes, monitor.recent_changes() + coming.sum::<u64>(), settings)
-                    .or_else(|| {
-                        split::split_ranges(tablet.hashes, monitor.live_rows(), monitor.changes_per_second(), settings)
-                    })?;
+            let split_ranges = split::ranges_for_load(tablet.hashes, monitor.recent_changes(), coming.sum(), settings)
+                .or_else(|| {
+                    split::split_ranges(tablet.hashes, monitor.live_rows(), monitor.changes_per_second(), settings)
+                })?;
             tracing::info!(tablet = %id, children = split_ranges.len(), "splitting");
             Some((id, Maintenance::BeginSplit { tablet: id, split_ranges }))
         });

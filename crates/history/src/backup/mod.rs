@@ -11,6 +11,7 @@
 //! backup is interrupted, each entry has all its objects.
 
 mod adding;
+mod continuity;
 mod ownership;
 mod pruning;
 mod restoring;
@@ -29,6 +30,7 @@ use silt_host::Cores;
 use silt_store::Store;
 
 pub use self::adding::NewSnapshot;
+pub use self::continuity::{DAYS_SPARED, RunIds};
 pub use self::ownership::Home;
 use self::ownership::Ownership;
 use self::pruning::Frontier;
@@ -51,6 +53,8 @@ pub struct Backup {
 pub struct BackupSource<'a> {
     pub store: &'a Store,
     pub home: Home,
+    /// Those of its log nodes.
+    pub runs: RunIds,
     pub checkpoint: &'a Checkpoint,
     /// Whether an operator says that the other copies of the cluster are gone, so that their snapshots are now this one's.
     pub takes_over: bool,

@@ -23,6 +23,7 @@ use silt_log::{CheckpointState, epoch_of, read_origin};
 use silt_store::{PutOutcome, Store};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::continuity::Continuity;
 use super::{Backup, BackupEntry, BackupSource, LINEAGE, refusal};
 use crate::snapshots::shown;
 
@@ -100,6 +101,8 @@ pub(super) struct Ownership {
     predecessors: Vec<LastSnapshot>,
     /// Whoever last took over, and the number of the latest snapshot before that.
     taken_over: Option<(Author, u64)>,
+    #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
+    pub continuity: Continuity,
 }
 
 impl BackupEntry {
@@ -161,33 +164,48 @@ impl Backup {
             checkpoint: it.checkpoint.clone(),
             at: it.at,
         });
-        match tip {
-            None => {}
+        // The snapshot that the new one goes on from, unless it begins afresh.
+        let continued = match tip {
+            None => None,
             Some(_) if source.takes_over => {
                 ownership.predecessors.clear();
                 ownership.taken_over = Some((me, number - 1));
+                None
             }
             Some(tip) if tip.is_continued_by(source.store, state).await? => {
                 if !tip.is_by(me) && !tip.is_shut_out_by(source, state).await? {
-                    ownership.predecessors.push(tip);
+                    ownership.predecessors.push(tip.clone());
                 }
                 // It may have moved back, or its nodes may have several names for their store.
                 let place = ownership.predecessors.iter().position(|it| !it.author.is_old() && it.author.is(me));
                 ownership.predecessors.truncate(place.unwrap_or(usize::MAX));
+                Some(tip.number)
             }
             Some(tip)
                 if let Some((_, entry)) = latest
                     && self.may_be_unnoted(entry, catalog).await? =>
             {
-                ownership.predecessors.push(tip);
+                ownership.predecessors.push(tip.clone());
+                Some(tip.number)
             }
-            Some(_) => match ownership.predecessors.iter().position(|it| it.is_by(me)) {
-                Some(place) if ownership.predecessors[place].is_continued_by(source.store, state).await? => {
-                    ownership.predecessors.truncate(place);
-                }
-                _ => return Err(refusal(FORKED)),
-            },
-        }
+            Some(_) => {
+                let proved = ownership.continuity.made_by(&source.runs, &catalog.history);
+                let own = match (proved, ownership.predecessors.iter().find(|it| it.is_by(me))) {
+                    (Some(own), _) => own,
+                    (None, Some(own)) if own.is_continued_by(source.store, state).await? => own.number,
+                    _ => return Err(refusal(FORKED)),
+                };
+                ownership.predecessors.retain(|it| it.number < own);
+                Some(own)
+            }
+        };
+        ownership.continuity = match latest.zip(continued) {
+            Some(((number, entry), continued)) => {
+                let at = state.at.unwrap_or(UnixMillis::ZERO);
+                ownership.continuity.next(number, &entry.checkpoint, continued, &source.runs, at)
+            }
+            None => Continuity::first(&source.runs),
+        };
         match self.store.put_if_absent(&ObjectName::backup(), LINEAGE.encode(&lineage).into()).await? {
             PutOutcome::Lost(theirs) => check_lineage(&theirs).map(|()| ownership),
             PutOutcome::Won => Ok(ownership),

@@ -42,10 +42,13 @@ impl Frontier {
     }
 }
 
+#[derive(Default)]
 pub struct Pruned {
     pub dropped: usize,
     /// How many more would have gone, had they not been another cluster's.
     pub spared: usize,
+    /// How many more would have gone, had they not been the last before a restart, which may be the start of an image.
+    pub unlinked: usize,
 }
 
 impl Backup {
@@ -55,15 +58,22 @@ impl Backup {
         let Some(keep) = keep else { return Ok(None) };
         let (present, mut earlier) = (self.sizes().await?, self.numbers().await?);
         earlier.retain(|it| it < number);
-        let (mut needed, mut old, mut spared) = (BTreeSet::from_iter(entry.stored_names()), Vec::new(), 0);
+        let (mut needed, mut old) = (BTreeSet::from_iter(entry.stored_names()), Vec::new());
+        let mut pruned = Pruned::default();
         for (age, &number) in (1..).zip(earlier.iter().rev()) {
             let is_old = age >= keep.get();
             match self.entry_if_present(number).await {
                 Ok(None) => {}
-                Ok(Some(it)) if is_old && entry.owns(number, &it) => old.push(entry_name(number)),
                 Ok(Some(it)) => {
+                    if is_old && !entry.owns(number, &it) {
+                        pruned.spared += 1;
+                    } else if is_old && entry.ownership.continuity.spares(number) {
+                        pruned.unlinked += 1;
+                    } else if is_old {
+                        old.push(entry_name(number));
+                        continue;
+                    }
                     needed.extend(it.stored_names());
-                    spared += usize::from(is_old);
                 }
                 Err(damage) if is_old && damage.kind == ErrorKind::Corrupt => old.push(entry_name(number)),
                 Err(error) => return Err(error),
@@ -74,6 +84,6 @@ impl Backup {
             |name: &ObjectName| number_of_copy(name).map_or(entry.frontier.has_passed(name), |it| it <= *number);
         let garbage = present.into_keys().filter(|name| is_behind(name) && !needed.contains(name));
         self.store.delete(&Vec::from_iter(garbage)).await?;
-        Ok(Some(Pruned { dropped: old.len(), spared }))
+        Ok(Some(Pruned { dropped: old.len(), ..pruned }))
     }
 }

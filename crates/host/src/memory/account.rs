@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll};
 
@@ -33,6 +33,9 @@ pub(super) struct Account {
     limit_bytes: u64,
     pub large_bytes: AtomicI64,
     pub small_bytes: AtomicI64,
+    peak_bytes: AtomicU64,
+    /// What its scans have read, and nobody has yet taken note of.
+    read_bytes: AtomicU64,
     /// The allocator may set this. It may not wake anyone, because its caller could be holding any lock.
     failure: OnceLock<Failure>,
     announced: SetOnce<()>,
@@ -55,6 +58,8 @@ impl MemoryAccount {
             limit_bytes,
             large_bytes: 0.into(),
             small_bytes: 0.into(),
+            peak_bytes: 0.into(),
+            read_bytes: 0.into(),
             failure: OnceLock::new(),
             announced: SetOnce::new(),
         });
@@ -87,6 +92,25 @@ impl MemoryAccount {
 
     pub fn bytes(&self) -> u64 {
         (self.0.large_bytes.load(Relaxed) + self.0.small_bytes.load(Relaxed).max(0)) as u64
+    }
+
+    /// The most that it has held.
+    pub fn peak_bytes(&self) -> u64 {
+        self.0.peak_bytes.load(Relaxed)
+    }
+
+    pub(super) fn note_growth(&self) {
+        self.0.peak_bytes.fetch_max(self.bytes(), Relaxed);
+    }
+
+    /// Tells the present account, if there is one, of rows that it has read. Most are a cache's, and so no part of what it holds.
+    pub fn note_read(bytes: u64) {
+        Self::with_current(|account| account.0.read_bytes.fetch_add(bytes, Relaxed));
+    }
+
+    /// What it has read since this was last called.
+    pub fn take_read_bytes(&self) -> u64 {
+        self.0.read_bytes.swap(0, Relaxed)
     }
 
     /// Charges what `work` allocates on this thread.

@@ -3,7 +3,7 @@
 //! It responds to the process's usage in steps, each at a higher [mark](Watermarks):
 //!
 //! ```text
-//! relaxed    the cache may grow back, up to here
+//! relaxed    the cache may grow back, up to here; if slack is in its way, large blocks go back to the kernel as they are freed
 //! reclaim    freed memory goes back to the kernel, and then the cache shrinks; if that is not enough, new work waits
 //! fail       the largest query fails
 //! stall      a thread that allocates waits for the steps above to make room
@@ -26,6 +26,7 @@ use silt_core::{Error, Result};
 
 use super::account::{Failure, MemoryAccount};
 use super::overflow::Overflow;
+use super::slack::{self, Room};
 use super::usage::{UsageGauge, allocated_bytes, allow_huge_pages};
 use crate::stall::waiting_for;
 
@@ -39,12 +40,14 @@ const MAX_HUGE_STALL: Duration = Duration::from_millis(500);
 const MAX_OTHER_STALL: Duration = Duration::from_millis(20);
 /// How often, at most, each thread gives up its own free memory.
 const THREAD_PURGE_INTERVAL: Duration = Duration::from_millis(20);
-/// A node with less than this has no room for the slack of huge pages. A larger one has them unless its cache is shrunk.
+/// A node with less than this has no room for the slack of huge pages. A larger one has them unless it is short of memory.
 const MIN_LIMIT_FOR_HUGE_PAGES: u64 = 4 * GIB;
 /// How long a failed query has to free its memory before another is failed.
 const VICTIM_GRACE: Duration = Duration::from_millis(200);
-/// How long the threads have to give back freed memory before a query is failed for it. It is less than [`MAX_HUGE_STALL`].
+/// How long the threads have to give back freed memory before the cache shrinks or a query is failed for it. It is less than [`MAX_HUGE_STALL`].
 const PURGE_GRACE: Duration = Duration::from_millis(400);
+/// How often a thrifty process returns the rest of its freed memory.
+const THRIFTY_PURGE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long new work waits for a full node before it is refused. It is less than a task's lease.
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(3);
 /// The cache keeps at least one part in this many of its size, because no scan can run without one.
@@ -125,7 +128,8 @@ impl Governor {
             // Evicting may start a write to the disk cache.
             let _entered = runtime.enter();
             UNCHECKED_BYTES.set(None);
-            Control { governor: GOVERNOR.wait(), cache, victim: None, failing_since: None }.run()
+            let (victim, reclaiming_since, failing_since, thrifty_at) = Default::default();
+            Control { governor: GOVERNOR.wait(), cache, victim, reclaiming_since, failing_since, thrifty_at }.run()
         };
         let governor = Self {
             marks: Watermarks::below(limit_bytes),
@@ -239,6 +243,10 @@ struct Control {
     cache: Option<(u64, Box<dyn ElasticCache>)>,
     /// The query that was failed last, and when.
     victim: Option<(MemoryAccount, Instant)>,
+    /// Since when the usage has been past the reclaim mark.
+    reclaiming_since: Option<Instant>,
+    /// When it last purged for being thrifty.
+    thrifty_at: Option<Instant>,
     /// Since when the usage has been past the fail mark, with the cache spent.
     failing_since: Option<Instant>,
 }
@@ -250,6 +258,7 @@ impl Control {
         let mut was_busy = false;
         let mut last_review = Instant::now();
         loop {
+            self.limit_slack();
             let is_full = self.make_room(governor.wanted_bytes.swap(0, Relaxed));
             governor.is_full.store(is_full, Relaxed);
             overflow_bytes.set(governor.overflow.as_ref().map_or(0, Overflow::used_bytes) as f64);
@@ -259,17 +268,37 @@ impl Control {
                 self.review();
             }
             // Far from the limit there is time to spare, and the threads that allocate wake this one as they near it.
-            let is_near_limit = governor.usage.bytes() > governor.marks.reclaim / 4 * 3;
+            let is_near_limit = governor.usage.bytes() > governor.marks.reclaim / 2;
             let is_busy = is_full || is_near_limit && (was_busy || governor.is_busy.load(Relaxed));
             thread::sleep(MIN_INTERVAL);
             thread::park_timeout(if is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL });
         }
     }
 
+    fn limit_slack(&mut self) {
+        let Governor { marks, usage, .. } = self.governor;
+        let Some((full_bytes, cache)) = &self.cache else { return };
+        let usage_bytes = usage.bytes();
+        let room = Room {
+            limit_bytes: marks.limit,
+            slack_bytes: usage_bytes.saturating_sub(usage.live_bytes()),
+            free_bytes: marks.relaxed.saturating_sub(usage_bytes),
+            unfilled_bytes: full_bytes.saturating_sub(cache.used_bytes()),
+        };
+        // What is evicted must leave the process, or more would be evicted for the same excess.
+        slack::set_thrifty(room.calls_for_thrift() || usage_bytes > marks.reclaim, usage.page_bytes);
+        if slack::is_thrifty() && self.thrifty_at.is_none_or(|at| at.elapsed() >= THRIFTY_PURGE_INTERVAL) {
+            self.thrifty_at = Some(Instant::now());
+            allow_huge_pages(false);
+            self.governor.purge_requests.fetch_add(1, Relaxed);
+            self.usage_after_purge();
+        }
+    }
+
     /// Takes as many steps as the usage calls for. Returns whether the node is too full for new work.
     fn make_room(&mut self, wanted_bytes: u64) -> bool {
         let marks = self.governor.marks;
-        let failing_since = self.failing_since.take();
+        let (reclaiming_since, failing_since) = (self.reclaiming_since.take(), self.failing_since.take());
         if self.governor.usage.bytes() + wanted_bytes <= marks.reclaim {
             return false;
         }
@@ -278,7 +307,10 @@ impl Control {
         let Some((full_bytes, cache)) = &self.cache else { return false };
         let floor_bytes = full_bytes / CACHE_FLOOR_FRACTION;
         let mut cache_bytes = cache.used_bytes();
-        if usage_bytes > marks.relaxed && cache_bytes > floor_bytes {
+        let since = *self.reclaiming_since.insert(reclaiming_since.unwrap_or_else(Instant::now));
+        let is_only_slack = self.governor.usage.live_bytes() + wanted_bytes <= marks.relaxed;
+        let may_wait = is_only_slack && usage_bytes <= marks.fail && since.elapsed() <= PURGE_GRACE;
+        if usage_bytes > marks.relaxed && cache_bytes > floor_bytes && !may_wait {
             cache_bytes = cache_bytes.saturating_sub(usage_bytes - marks.relaxed).max(floor_bytes);
             allow_huge_pages(false);
             cache.set_capacity(cache_bytes);
@@ -324,10 +356,10 @@ impl Control {
         if cache.capacity_bytes() < *full_bytes {
             let room_bytes = self.governor.marks.relaxed.saturating_sub(self.usage_after_purge());
             cache.set_capacity((cache.capacity_bytes() + room_bytes / 2).min(*full_bytes));
-            allow_huge_pages(
-                cache.capacity_bytes() >= *full_bytes && self.governor.marks.limit >= MIN_LIMIT_FOR_HUGE_PAGES,
-            );
         }
+        let is_short =
+            cache.capacity_bytes() < *full_bytes || self.thrifty_at.is_some_and(|at| at.elapsed() < IDLE_INTERVAL);
+        allow_huge_pages(!is_short && self.governor.marks.limit >= MIN_LIMIT_FOR_HUGE_PAGES);
         gauge!("silt_cache_capacity_bytes").set(cache.capacity_bytes() as f64);
     }
 }

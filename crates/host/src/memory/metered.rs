@@ -13,6 +13,7 @@ use tokio::task::coop;
 use super::account::MemoryAccount;
 use super::governor::Governor;
 use super::owners::{self, LARGE_BLOCK_BYTES};
+use super::slack;
 use super::usage::ALLOCATED_BYTES;
 
 /// A thread adds its small blocks to the totals once they have changed by this much.
@@ -47,7 +48,10 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Metered<A> {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         if layout.size() < LARGE_BLOCK_BYTES {
             count_small(-(layout.size() as isize));
-        } else if !release_large(block, layout.size()) {
+        } else if release_large(block, layout.size()) {
+            // SAFETY: the block is the caller's, and is freed next.
+            unsafe { slack::discard(block, layout.size()) };
+        } else {
             return;
         }
         // SAFETY: the block is not in the overflow, so it came from the inner allocator.
@@ -96,7 +100,10 @@ fn count_small(bytes: isize) {
 fn add_small_to_totals() {
     let bytes = UNCOUNTED_BYTES.replace(0) as i64;
     ALLOCATED_BYTES.fetch_add(bytes, Relaxed);
-    MemoryAccount::with_current(|account| account.0.small_bytes.fetch_add(bytes, Relaxed));
+    MemoryAccount::with_current(|account| {
+        account.0.small_bytes.fetch_add(bytes, Relaxed);
+        account.note_growth();
+    });
     if let Some(governor) = Governor::running().filter(|_| bytes > 0) {
         governor.before_allocating(bytes as u64);
     }

@@ -8,6 +8,7 @@
 //! - The [`governor`] compares the resident size with the limit, and responds in steps. It returns freed memory to the
 //!   kernel, shrinks the cache, stops admitting work, and fails the largest query. An allocation that would pass the
 //!   limit waits for it.
+//! - Near the limit, large blocks go back to the kernel as they are freed, so that the allocator's [`slack`] evicts no cache.
 //! - Rust's allocator cannot refuse without ending the process, and a query can be stopped only when it yields. So until
 //!   then, a query that has been failed gets its large blocks from a file, the [`overflow`].
 //! - Planning never yields, and its blocks are too small for the overflow. It has [stop points](stopping) instead.
@@ -20,6 +21,7 @@ mod governor;
 mod metered;
 mod overflow;
 mod owners;
+mod slack;
 mod stopping;
 mod usage;
 

@@ -26,6 +26,7 @@ static ROOT: [AtomicPtr<Leaf>; ROOT_SLOTS] = [const { AtomicPtr::new(null_mut())
 pub(super) fn charge(block: *mut u8, bytes: usize, account: &MemoryAccount) {
     if let Some(slot) = slot_of(block, true) {
         account.0.large_bytes.fetch_add(bytes as i64, Relaxed);
+        account.note_growth();
         slot.store(Arc::into_raw(account.0.clone()).cast_mut(), Release);
     }
 }

@@ -23,7 +23,7 @@ pub(super) fn allow_huge_pages(is_allowed: bool) {
 pub(super) struct UsageGauge {
     /// Absent except on Linux. Then only allocations are counted.
     statm: Option<File>,
-    page_bytes: u64,
+    pub page_bytes: u64,
 }
 
 impl UsageGauge {

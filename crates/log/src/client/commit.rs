@@ -88,7 +88,7 @@ impl LogClient {
 
 impl GroupCommitter {
     pub fn start(link: Arc<LeaderLink>) -> (Self, impl Future<Output = ()>) {
-        let (queue, mut waiting) = GroupQueue::<Waiting>::new(link.settings.commit_delay);
+        let (queue, mut waiting) = GroupQueue::<Waiting>::of_client(link.settings.commit_delay, &link.host.clock);
         let committing = async move {
             let mut in_flight = JoinSet::new();
             while let Some(round) = waiting.next().await {
@@ -131,7 +131,9 @@ impl GroupCommitter {
             Op::Staged { .. } => true,
             Op::CheckLogin { .. } | Op::CheckClaim(_) | Op::SetOffsets(..) | Op::Expect(_) => false,
             Op::AssumeCatalog(_) => false,
-            Op::Ddl(_) | Op::Rekey(_) | Op::ActAs { .. } | Op::UsedValues { .. } | Op::Load(_) => false,
+            Op::Ddl(_) | Op::Rekey(_) | Op::ActAs { .. } | Op::UsedValues { .. } | Op::UsedCounter(_) | Op::Load(_) => {
+                false
+            }
         };
         transaction.lock.is_none() && !transaction.ops.iter().any(may_wait)
     }

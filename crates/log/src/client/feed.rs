@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::LogClient;
 use super::link::{CALL_MARGIN, LeaderLink};
 use crate::messages::{FeedEntries, FeedPage, Follow};
+use crate::record::RowForm;
 use crate::settings::POLL_WAIT;
 use crate::{Feed, FilteredFeed};
 
@@ -46,8 +47,16 @@ struct Trial {
     pages: u32,
 }
 
-/// A request in flight for the next page.
-pub(super) type ReadAhead = (Follow, AbortOnDropHandle<Result<FilteredFeed>>);
+/// The next page, which is being fetched and unpacked.
+pub(super) type ReadAhead = (Follow, RowForm, AbortOnDropHandle<Result<UnpackedPage>>);
+/// A request in flight. It gives `None` if the log has been truncated.
+type PageFetch = AbortOnDropHandle<Result<Option<FeedPage>>>;
+
+pub(super) struct UnpackedPage {
+    page: FilteredFeed,
+    /// The request for the page after it, if the reader is behind.
+    next: Option<(Follow, PageFetch)>,
+}
 
 /// What decides whether the feed is read from the leader or from a follower.
 #[derive(Clone, Copy)]
@@ -69,29 +78,26 @@ struct FeedLoad {
 impl LogClient {
     /// Returns the records after this LSN. It waits a little if there are none yet.
     pub async fn follow(&self, after: Lsn) -> Result<Feed> {
-        Ok(self.read_page(Follow { after, only_for: None }).await?.feed)
+        Ok(self.read_page(Follow { after, only_for: None }, RowForm::Rows).await?.feed)
     }
 
-    /// The same, but in a large cluster it leaves out the writes to tablets that were not on this delta node at the time.
+    /// The same for a delta node. Rows may come [by column](crate::Step::WriteColumns), and in a large cluster the writes to tablets
+    /// that were not on that node at the time are left out.
     pub async fn follow_for(&self, node: &NodeName, after: Lsn) -> Result<FilteredFeed> {
         let is_large = delta_nodes(self.link()) >= self.link().settings.min_filtered_feed_nodes;
-        self.read_page(Follow { after, only_for: is_large.then(|| node.clone()) }).await
+        self.read_page(Follow { after, only_for: is_large.then(|| node.clone()) }, RowForm::AsSent).await
     }
 
-    async fn read_page(&self, request: Follow) -> Result<FilteredFeed> {
-        let ahead = self.0.read_ahead.lock().take_if(|(asked, _)| *asked == request);
-        let page = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
-            Some(Ok(Ok(page))) => page,
-            _ => self.0.feed.clone().read(request.clone()).await?,
+    /// While the caller is behind, three pages are under way: it dispatches one, the next is unpacked, and a third is fetched.
+    async fn read_page(&self, request: Follow, form: RowForm) -> Result<FilteredFeed> {
+        let ahead = self.0.read_ahead.lock().take_if(|(asked, its_form, _)| *asked == request && *its_form == form);
+        let UnpackedPage { page, next } = match OptionFuture::from(ahead.map(|(.., reading)| reading)).await {
+            Some(Ok(Ok(unpacked))) => unpacked,
+            _ => self.0.feed.clone().read(request, form, None).await?,
         };
-        if let Feed::Records { through, committed, .. } = page.feed
-            && through < committed
-        {
-            // The caller is behind, so fetch the next page now. The network would otherwise be idle while this one is
-            // dispatched.
-            let next = Follow { after: through, ..request };
-            let fetch = AbortOnDropHandle::new(tokio::spawn(self.0.feed.clone().read(next.clone())));
-            *self.0.read_ahead.lock() = Some((next, fetch));
+        if let Some((next, fetch)) = next {
+            let reading = tokio::spawn(self.0.feed.clone().read(next.clone(), form, Some(fetch)));
+            *self.0.read_ahead.lock() = Some((next, form, AbortOnDropHandle::new(reading)));
         }
         Ok(page)
     }
@@ -114,18 +120,34 @@ impl FeedReader {
         Self { link, load: Mutex::new(load), trial: Mutex::default() }
     }
 
-    async fn read(self: Arc<Self>, request: Follow) -> Result<FilteredFeed> {
+    async fn read(self: Arc<Self>, request: Follow, form: RowForm, fetch: Option<PageFetch>) -> Result<UnpackedPage> {
+        let page = match OptionFuture::from(fetch).await {
+            Some(Ok(page)) => page?,
+            _ => self.clone().fetch(request.clone()).await?,
+        };
+        let Some(FeedPage { entries, through, committed }) = page else {
+            return Ok(UnpackedPage { page: Feed::Truncated.into(), next: None });
+        };
+        let next = (through < committed).then(|| {
+            let next = Follow { after: through, ..request };
+            (next.clone(), AbortOnDropHandle::new(tokio::spawn(self.clone().fetch(next))))
+        });
+        let omitted_bytes = if let FeedEntries::Filtered { omitted_bytes, .. } = entries { omitted_bytes } else { 0 };
+        let records = self.link.compute(entries.size_bytes(), move || entries.unpack(form)).await?;
+        let page = FilteredFeed { feed: Feed::Records { records, through, committed }, omitted_bytes };
+        Ok(UnpackedPage { page, next })
+    }
+
+    async fn fetch(self: Arc<Self>, request: Follow) -> Result<Option<FeedPage>> {
         let asked = Instant::now();
         let page = match self.ask_a_follower(request.clone()).await {
             Some(page) => Some(page),
             None => self.ask_the_leader(request).await?,
         };
-        let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated.into()) };
-        let size_bytes = entries.size_bytes();
-        self.note_page(size_bytes, through < committed, asked.elapsed());
-        let omitted_bytes = if let FeedEntries::Filtered { omitted_bytes, .. } = entries { omitted_bytes } else { 0 };
-        let records = self.link.compute(size_bytes, move || entries.unpack()).await?;
-        Ok(FilteredFeed { feed: Feed::Records { records, through, committed }, omitted_bytes })
+        if let Some(FeedPage { entries, through, committed }) = &page {
+            self.note_page(entries.size_bytes(), through < committed, asked.elapsed());
+        }
+        Ok(page)
     }
 
     fn note_page(&self, size_bytes: u64, has_backlog: bool, took: Duration) {

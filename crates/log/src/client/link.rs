@@ -227,12 +227,6 @@ impl LeaderLink {
     pub async fn compress(&self, builder: ProposalBuilder) -> bytes::Bytes {
         let compression = if self.is_on_one_machine() { Compression::Lz4 } else { Compression::Zstd };
         let (catalog, size_bytes) = (self.latest().catalog, builder.size_bytes());
-        if std::env::var_os("K_LZ4").is_some() {
-            return self.compute(size_bytes, move || builder.body(compression)).await;
-        } // KNOB
-        if std::env::var_os("K_ZSTD").is_some() {
-            return self.compute(size_bytes, move || builder.body(Compression::Zstd)).await;
-        } // KNOB
         self.compute(size_bytes, move || builder.body_by_column(&catalog).unwrap_or_else(|| builder.body(compression)))
             .await
     }

@@ -82,6 +82,10 @@ impl LogClient {
         self.open_load(LoadCommand::BeginCopy { table, coordinator, copy }).await
     }
 
+    pub async fn begin_append(&self, coordinator: NodeName, table: TableId, bulk: BulkLoad) -> Result<OpenLoad> {
+        self.open_load(LoadCommand::BeginAppend { table, coordinator, bulk }).await
+    }
+
     async fn open_load(&self, begin: LoadCommand) -> Result<OpenLoad> {
         let held = &self.0.loads;
         let _beginning = Beginning::new(held);

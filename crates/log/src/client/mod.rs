@@ -30,6 +30,7 @@ mod watch;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -87,6 +88,8 @@ struct ClientState {
     loads: Arc<HeldLoads>,
     mirrors: HeldMirrors,
     read_ahead: Mutex<Option<ReadAhead>>,
+    /// Whether a snapshot has shown that no sequence is left [to be joined](Catalog::needs_joining). None can come after that.
+    has_counters: AtomicBool,
     _tasks: JoinSet<()>,
 }
 
@@ -119,6 +122,7 @@ impl LogClient {
             loads: Arc::default(),
             mirrors: HeldMirrors::default(),
             read_ahead: Mutex::default(),
+            has_counters: AtomicBool::new(false),
             _tasks: tasks,
         }))
     }
@@ -129,12 +133,35 @@ impl LogClient {
 
     /// A linearizable snapshot: it sees everything that was acknowledged, or seen by anyone, before this call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
-        self.shared_snapshot(&self.0.readers).await
+        self.joined_snapshot(&self.0.readers).await
     }
 
     /// A snapshot that also sees each commit that was reported as in doubt before this call, unless that never takes effect.
     pub async fn snapshot_for_write(&self) -> Result<Snapshot> {
-        self.shared_snapshot(&self.0.writers).await
+        self.joined_snapshot(&self.0.writers).await
+    }
+
+    /// The first snapshot after an upgrade has the old sequences joined, so no statement ever sees them.
+    async fn joined_snapshot(&self, queue: &SnapshotQueue) -> Result<Snapshot> {
+        loop {
+            let had_counters = self.has_counters();
+            let snapshot = self.shared_snapshot(queue).await?;
+            if had_counters {
+                return Ok(snapshot);
+            } else if !snapshot.catalog.needs_joining() {
+                self.0.has_counters.store(true, Ordering::Release);
+                return Ok(snapshot);
+            }
+            let joined = Box::pin(self.propose(Maintenance::JoinSequences)).await;
+            joined.map_err(|error| {
+                Error::retry(format!("the log has yet to upgrade the sequences: {}", error.message))
+            })?;
+        }
+    }
+
+    /// Whether the log is known to have no sequence from before data version 18.
+    pub fn has_counters(&self) -> bool {
+        self.0.has_counters.load(Ordering::Acquire)
     }
 
     async fn shared_snapshot(&self, queue: &SnapshotQueue) -> Result<Snapshot> {

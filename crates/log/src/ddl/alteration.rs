@@ -7,8 +7,11 @@ use silt_core::catalog::Table;
 use silt_core::error::SqlState;
 use silt_core::{
     Class, Column, ColumnDefault, ColumnId, ColumnType, Constraint, ConstraintKind, Error, RelationName, Result,
-    Schema, TableId, Value,
+    Schema, Sequence, TableId, Ttl, Value,
 };
+
+use super::marks::{MarksChange, own_column};
+use super::{bad_definition, is_of};
 
 const MAX_COLUMNS: usize = 1600;
 const MAX_CHECKS: usize = 1600;
@@ -82,6 +85,16 @@ pub enum Alteration {
         name: String,
         to: Option<String>,
     },
+    /// Sets [`Schema::added_in`]. Since data version 18.
+    MarkAddition,
+    /// Sets [`Schema::moved_in`]. Since data version 18.
+    MarkRemoval,
+    /// Since data version 18.
+    Marks(MarksChange),
+    /// Sets [`Schema::order_by`], to the key if there are no columns. Since data version 18.
+    SetOrder(Vec<ColumnId>),
+    /// Since data version 18.
+    SetTtl(Option<Ttl>),
 }
 
 /// `is_meant` says whether an id that the sender gave names the table that is being altered.
@@ -93,10 +106,7 @@ pub(super) fn alter_column(
 ) -> Result<()> {
     let table = &altered.name;
     let find = |schema: &Schema, name: &str| {
-        schema.visible_columns().iter().position(|column| column.name == name).ok_or_else(|| {
-            let message = format!("column \"{name}\" of relation \"{table}\" does not exist");
-            Error::invalid(SqlState::UNDEFINED_COLUMN, message)
-        })
+        own_column(table, schema, name).map(|column| schema.index_of(column.id).expect("it is the schema's own"))
     };
     match alteration {
         Alteration::AddColumn { column, if_not_exists: true } if find(schema, &column.name).is_ok() => {}
@@ -141,8 +151,10 @@ pub(super) fn alter_column(
         }
         Alteration::SetDefault { name, default } => {
             let index = find(schema, name)?;
-            schema.columns[index].default = default.clone();
-            schema.columns[index].written_default = None;
+            let column = &mut schema.columns[index];
+            column.former_counter = column.counter().map(|pointer| pointer.id).or(column.former_counter);
+            column.default = default.clone();
+            column.written_default = None;
         }
         Alteration::SpellDefault { name, sql } => {
             let index = find(schema, name)?;
@@ -184,6 +196,15 @@ pub(super) fn alter_column(
             schema.columns[index].second_digits = *digits;
         }
         Alteration::MarkMigrated => schema.migrated_in = Some(schema.version),
+        Alteration::MarkAddition => schema.added_in = Some(schema.version),
+        Alteration::MarkRemoval => schema.moved_in = altered.schema.added_in,
+        Alteration::Marks(change) => change.apply(table, schema)?,
+        Alteration::SetOrder(columns) => {
+            let order_by = if columns.is_empty() { &schema.key } else { columns }.clone();
+            schema.is_reordered |= order_by != schema.order_by;
+            schema.order_by = order_by;
+        }
+        Alteration::SetTtl(ttl) => schema.ttl.clone_from(ttl),
         Alteration::RenameTable { .. } => {}
     }
     Ok(())
@@ -205,6 +226,7 @@ fn set_key(schema: &mut Schema, key: Vec<ColumnId>) -> Result<()> {
     if schema.order_by == schema.key {
         schema.order_by.clone_from(&key);
     }
+    schema.remove_marks();
     schema.columns.truncate(schema.visible_columns().len());
     schema.columns.iter_mut().for_each(|column| column.nullable &= !key.contains(&column.id));
     schema.key = key;
@@ -216,7 +238,10 @@ fn set_key(schema: &mut Schema, key: Vec<ColumnId>) -> Result<()> {
 
 /// Everything that the layers below take for granted about a schema.
 pub(super) fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> {
-    if schema.visible_columns().len() > MAX_COLUMNS {
+    if !schema.has_room_for_marks() {
+        return Err(bad_definition(format!("{table} has too few columns for its marks")));
+    }
+    if schema.visible_columns().len() + schema.unshown_columns().len() > MAX_COLUMNS {
         let message = format!("{table}: a table can have at most {MAX_COLUMNS} columns");
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
     }
@@ -233,7 +258,9 @@ pub(super) fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> 
         if !fits || !ids.insert(column.id) || column.id >= schema.next_column {
             return Err(bad_definition(format!("{table}.{name} has a bad type, default or id")));
         }
-        if column.sequence().is_some_and(|sequence| !sequence.suits(column.ty)) {
+        if column.old_sequence().is_some_and(|sequence| !sequence.suits(column.ty))
+            || column.counter().is_some() && Sequence::limits_of(column.ty).is_none()
+        {
             return Err(bad_definition(format!("{table}.{name}: its sequence does not suit its type")));
         }
         if !column.ty.compares_as_stored() && schema.key.iter().chain(&schema.order_by).any(|&id| id == column.id) {
@@ -263,6 +290,11 @@ pub(super) fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> 
     if schema.key.is_empty() || !schema.key.iter().chain(&schema.order_by).all(|id| ids.contains(id)) {
         return Err(bad_definition(format!("{table} needs a primary key and an order made of its own columns")));
     }
+    let is_time =
+        |column: &Column| matches!(column.ty, ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz);
+    if schema.ttl.as_ref().is_some_and(|ttl| !schema.column(ttl.column).is_some_and(is_time)) {
+        return Err(bad_definition(format!("{table} has a ttl, so it needs its ttl_column, as a date or a timestamp")));
+    }
     if schema.version_column.is_some_and(|id| schema.column(id).is_none_or(|column| column.ty.class() != Class::Int)) {
         return Err(bad_definition(format!("{table}: the version column must be an integer, a date or a timestamp")));
     }
@@ -271,24 +303,4 @@ pub(super) fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> 
 
 fn is_sound(ty: ColumnType) -> bool {
     !matches!(ty.item(), ColumnType::Numeric { precision, scale } if !(1..=38).contains(&precision) || scale > precision)
-}
-
-fn is_of(value: &Value, ty: ColumnType) -> bool {
-    match (value, ty) {
-        (Value::Null, _) => true,
-        (Value::Int(int), ColumnType::SmallInt) => i16::try_from(*int).is_ok(),
-        (Value::Int(int), ColumnType::Int) => i32::try_from(*int).is_ok(),
-        (Value::Int(_), _) => ty.class() == Class::Int,
-        (Value::Float(_), _) => ty.class() == Class::Float,
-        (Value::Bytes(_), _) => ty.class() == Class::Bytes,
-        (Value::Decimal(decimal), ColumnType::Numeric { precision, .. }) => {
-            decimal.unsigned_abs() < 10_u128.pow(precision.into())
-        }
-        (Value::Decimal(_), _) => false,
-        (Value::Numeric(bytes), _) => ty.class() == Class::Numeric && silt_core::Numeric::decode(bytes).is_ok(),
-    }
-}
-
-pub(super) fn bad_definition(message: String) -> Error {
-    Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message)
 }

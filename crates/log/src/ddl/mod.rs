@@ -5,8 +5,11 @@
 
 mod adoption;
 mod alteration;
+mod counter;
 mod dependents;
+mod marks;
 mod naming;
+mod policy;
 mod premise;
 mod sequence;
 mod source;
@@ -18,17 +21,20 @@ use silt_core::access::{AccessEdit, Acl, Object, Privileges, RoleId};
 use silt_core::catalog::{Catalog, Edit, MemberState, Relation, Role, Table, View, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::no_such_relation;
-use silt_core::{Error, Lsn, NodeName, RelationName, Result, Schema, TableId};
+use silt_core::{Class, ColumnType, Error, Lsn, NodeName, RelationName, Result, Schema, TableId, Value};
 
 pub(crate) use self::adoption::commit_load;
 pub use self::adoption::{Adoption, AdoptionKind, open_load};
 pub use self::alteration::Alteration;
-use self::alteration::{alter_column, bad_definition, check_schema};
+use self::alteration::{alter_column, check_schema};
+pub use self::counter::{CounterDdl, counter_gone};
 pub use self::dependents::views_over;
 use self::dependents::{check_unused, drop_with_views};
+pub use self::marks::{FillValue, MarksChange, answered_by, own_column};
 pub use self::naming::NamingDdl;
 use self::naming::check_free;
 pub(crate) use self::naming::drop_schema;
+pub use self::policy::{PolicyChange, PolicyDdl};
 pub use self::premise::Premise;
 pub use self::sequence::SequenceDdl;
 pub use self::source::{SourceAlteration, SourceDdl, SourceEvent};
@@ -89,6 +95,8 @@ pub enum Ddl {
     Sequence(SequenceDdl),
     Source(SourceDdl),
     Adopt(Adoption),
+    Counter(CounterDdl),
+    Policy(PolicyDdl),
 }
 
 impl Ddl {
@@ -96,7 +104,7 @@ impl Ddl {
     pub fn target(&self) -> Option<&RelationName> {
         match self {
             Self::AlterTable { name, .. } | Self::Truncate { name } | Self::DropTable { name, .. } => Some(name),
-            Self::Adopt(Adoption { name, .. }) => Some(name),
+            Self::Adopt(Adoption { name, .. }) | Self::Policy(PolicyDdl { table: name, .. }) => Some(name),
             Self::Naming(NamingDdl::Rename { name, .. } | NamingDdl::Comment { name, .. }) => Some(name),
             _ => None,
         }
@@ -115,6 +123,11 @@ impl Ddl {
         }
     }
 
+    /// Whether it only changes the order of a table's files, which leaves the rows and the columns to the table's source.
+    pub(crate) fn only_reorders(&self) -> bool {
+        matches!(self, Self::AlterTable { alterations, .. } if matches!(alterations[..], [Alteration::SetOrder(_)]))
+    }
+
     /// The alias for the `nth` table that a transaction creates. No real table has it.
     pub const fn alias(nth: u32) -> TableId {
         TableId((1 << 31) + nth)
@@ -122,6 +135,10 @@ impl Ddl {
 
     pub fn is_alias(table: TableId) -> bool {
         table >= Self::alias(0)
+    }
+
+    pub fn policy(table: &RelationName, change: PolicyChange) -> Self {
+        Self::Policy(PolicyDdl { table: table.clone(), change })
     }
 
     /// A plain `CREATE TABLE`.
@@ -156,6 +173,7 @@ impl Ddl {
     pub(crate) fn edits(&self, catalog: &Catalog, id: TableId, role: RoleId) -> Result<Vec<Edit>> {
         self.authorize(catalog, role)?;
         let mut edits = self.authorized_edits(catalog, id, role)?;
+        edits.iter().try_for_each(|edit| counter::check_pointers(catalog, edit))?;
         if let Self::CreateTable { name, .. } | Self::CreateView { name, .. } = self
             && !catalog.names.contains_key(name)
             && let object = Object::Relation(name.clone())
@@ -174,6 +192,7 @@ impl Ddl {
         let check_owner = |name: &RelationName| access.check_owner(role, &Object::Relation(name.clone()));
         if let Some(name) = self.target().filter(|name| name.is_query_history() && exists(name))
             && !matches!(self, Self::Truncate { .. })
+            && !self.upgrades_query_history()
         {
             refuse_system_schema(name.schema())?;
         }
@@ -182,7 +201,10 @@ impl Ddl {
             Self::CreateTable { name, .. } | Self::CreateView { name, .. } => {
                 access.check_schema(role, name.schema(), Privileges::CREATE)
             }
-            Self::Truncate { name } if exists(name) => access.check_named(role, name, Privileges::TRUNCATE),
+            Self::Truncate { name } if exists(name) => {
+                access.check_named(role, name, Privileges::TRUNCATE)?;
+                catalog.table_named(name).map_or(Ok(()), |table| catalog.check_unbound(role, table))
+            }
             Self::AlterTable { name, alterations, .. } if exists(name) => {
                 check_owner(name)?;
                 let renames = alterations.iter().any(|it| matches!(it, Alteration::RenameTable { .. }));
@@ -198,10 +220,22 @@ impl Ddl {
             Self::RewriteView { name, .. } => {
                 Err(Error::retry(format!("view \"{name}\" was changed meanwhile; nothing was written")))
             }
-            Self::Adopt(Adoption { name, .. }) => check_owner(name),
+            Self::Adopt(Adoption { name, .. }) | Self::Counter(CounterDdl::Restart { user: name, .. }) => {
+                check_owner(name)
+            }
             Self::Source(_) => SourceDdl::authorize(catalog, role),
-            Self::Access(_) | Self::Naming(_) | Self::Sequence(_) => access.acting(role).map(drop),
+            Self::Policy(ddl) => ddl.authorize(catalog, role),
+            Self::Access(_) | Self::Naming(_) | Self::Sequence(_) | Self::Counter(_) => access.acting(role).map(drop),
         }
+    }
+
+    /// Whether it only adds the columns that `silt.query_history` has gained since data version 17.
+    fn upgrades_query_history(&self) -> bool {
+        let is_gained = |alteration: &Alteration| {
+            matches!(alteration, Alteration::AddColumn { column, if_not_exists: true }
+                if ["cpu_ms", "bytes_read", "peak_bytes", "fingerprint"].contains(&&*column.name))
+        };
+        matches!(self, Self::AlterTable { alterations, .. } if !alterations.is_empty() && alterations.iter().all(is_gained))
     }
 
     fn authorized_edits(&self, catalog: &Catalog, id: TableId, role: RoleId) -> Result<Vec<Edit>> {
@@ -230,6 +264,9 @@ impl Ddl {
             }
             Self::AlterTable { name, alterations, .. } => {
                 let table = table(catalog, name)?;
+                if self.only_reorders() {
+                    catalog.check_not_being_replaced(table.id)?;
+                }
                 // It comes first, so that no tablet ever holds rows under two keys.
                 let truncate = self.empties_table().then_some(Edit::TruncateTable { table: table.id });
                 Ok(truncate.into_iter().chain([alter(catalog, table, alterations)?]).collect())
@@ -271,6 +308,8 @@ impl Ddl {
             Self::Access(ddl) => ddl.edits(catalog, role),
             Self::Naming(ddl) => ddl.edits(catalog, role),
             Self::Sequence(ddl) => ddl.edits(catalog, role),
+            Self::Counter(ddl) => ddl.edits(catalog),
+            Self::Policy(ddl) => ddl.edits(catalog),
             Self::Adopt(adoption) => adoption.edits(catalog, role),
             Self::Source(ddl) => ddl.edits(catalog),
         }
@@ -318,6 +357,12 @@ pub(crate) fn place(catalog: &Catalog, tablets: u32) -> Result<Vec<Vec<NodeName>
 fn alter(catalog: &Catalog, table: &Table, alterations: &[Alteration]) -> Result<Edit> {
     let mut name = table.name.clone();
     let mut schema = Schema::clone(&table.schema);
+    let is_ordinary = catalog.sources.feeding(table.id).is_none();
+    let ends_a_hold =
+        |it: &Alteration| matches!(it, Alteration::Marks(_) | Alteration::DropColumn { .. } | Alteration::MarkRemoval);
+    if is_ordinary && !alterations.iter().all(ends_a_hold) {
+        table.check_none_held()?;
+    }
     for alteration in alterations {
         if let Alteration::RenameTable { to } = alteration {
             check_free(catalog, to)?;
@@ -329,10 +374,33 @@ fn alter(catalog: &Catalog, table: &Table, alterations: &[Alteration]) -> Result
             alter_column(table, |id| id == table.id || Ddl::is_alias(id), &mut schema, alteration)?;
         }
     }
+    if is_ordinary {
+        schema.remove_idle_marks();
+    }
     check_schema(&name, &schema)?;
     Ok(Edit::AlterTable { table: table.id, name, schema: Arc::new(schema) })
 }
 
 pub fn wrong_kind(name: &RelationName, kind: &str) -> Error {
     Error::invalid(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}"))
+}
+
+fn is_of(value: &Value, ty: ColumnType) -> bool {
+    match (value, ty) {
+        (Value::Null, _) => true,
+        (Value::Int(int), ColumnType::SmallInt) => i16::try_from(*int).is_ok(),
+        (Value::Int(int), ColumnType::Int) => i32::try_from(*int).is_ok(),
+        (Value::Int(_), _) => ty.class() == Class::Int,
+        (Value::Float(_), _) => ty.class() == Class::Float,
+        (Value::Bytes(_), _) => ty.class() == Class::Bytes,
+        (Value::Decimal(decimal), ColumnType::Numeric { precision, .. }) => {
+            decimal.unsigned_abs() < 10_u128.pow(precision.into())
+        }
+        (Value::Decimal(_), _) => false,
+        (Value::Numeric(bytes), _) => ty.class() == Class::Numeric && silt_core::Numeric::decode(bytes).is_ok(),
+    }
+}
+
+fn bad_definition(message: String) -> Error {
+    Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message)
 }

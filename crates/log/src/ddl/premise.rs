@@ -16,10 +16,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Object, RoleId};
-use silt_core::catalog::{Catalog, Relation, View};
-use silt_core::{Error, KeyHash, Lsn, RelationName, Result, SchemaVersion, TableId};
+use silt_core::catalog::{Catalog, Relation, Table, View};
+use silt_core::{CounterId, Error, KeyHash, Lsn, RelationName, Result, SchemaVersion, TableId};
 
-use super::{Alteration, Ddl, NamingDdl, SequenceDdl};
+use super::{Alteration, CounterDdl, Ddl, NamingDdl, PolicyChange, PolicyDdl, SequenceDdl, counter_gone};
 use crate::{AccessDdl, PUBLIC};
 
 const DIGESTED_BYTES_PER_VISIT: usize = 128;
@@ -67,6 +67,16 @@ pub enum Premise {
         table: TableId,
         emptied_at: Option<Lsn>,
     },
+    /// The counter has not been set: it still has this run and this floor. Since data version 18.
+    Counter {
+        id: CounterId,
+        setting: Option<(u64, i128)>,
+    },
+    /// No other table uses the counter. Since data version 18.
+    OnlyUser {
+        id: CounterId,
+        name: RelationName,
+    },
 }
 
 impl Premise {
@@ -102,6 +112,11 @@ impl Premise {
         Self::ViewsOver { table: table.clone(), views }
     }
 
+    /// That the values which a counter gives now will not have become void.
+    pub fn counter(catalog: &Catalog, id: CounterId) -> Self {
+        Self::Counter { id, setting: catalog.counters.by_id.get(&id).map(|it| (it.run, it.floor)) }
+    }
+
     fn schema(catalog: &Catalog, name: &str) -> Self {
         Self::Schema { name: name.to_owned(), id: catalog.namespaces.by_name.get(name).map(|it| it.id) }
     }
@@ -131,6 +146,8 @@ impl Premise {
             Self::Role { name, id: None } => catalog.access.find(name).is_none(),
             Self::Owner { object, owner } => catalog.access.acl(object).owner == *owner,
             &Self::Rows { table, emptied_at, .. } => !catalog.was_emptied(table, emptied_at),
+            Self::Counter { id, .. } => *self == Self::counter(catalog, *id),
+            Self::OnlyUser { id, name } => catalog.other_user_of_counter(*id, name).is_none(),
         };
         if holds {
             return Ok(());
@@ -139,6 +156,8 @@ impl Premise {
             Self::Name { name, .. } | Self::Table { name, .. } | Self::View { name, .. } | Self::Rows { name, .. } => {
                 format!("relation \"{name}\"")
             }
+            Self::Counter { .. } => return Err(counter_gone()),
+            Self::OnlyUser { name, .. } => format!("a table that shares a sequence of \"{name}\""),
             Self::ViewsOver { table, .. } => format!("a view over \"{table}\""),
             Self::Schema { name, .. } => format!("schema \"{name}\""),
             Self::Role { name, .. } => format!("role \"{name}\""),
@@ -171,9 +190,25 @@ impl Premise {
     }
 }
 
-/// The views that name this table, with their digests.
+/// The views that name this table, and the tables whose policies use it, with their digests.
 fn users<'a>(catalog: &'a Catalog, table: &'a RelationName) -> impl Iterator<Item = (&'a RelationName, u64)> {
-    catalog.views().filter(|(_, view)| view.depends_on.contains(table)).map(|(name, view)| (name, digest(view)))
+    let views = catalog.views().filter(|(_, view)| view.depends_on.contains(table));
+    let guarded = catalog.tables.values().filter_map(|user| Some((&user.name, policies_digest(user, table)?)));
+    views.map(|(name, view)| (name, digest(view))).chain(guarded)
+}
+
+/// Stands for those conditions of the `user`'s policies that use a relation, if there are any. It must never change either.
+fn policies_digest(user: &Table, used: &RelationName) -> Option<u64> {
+    let mut hashes = Vec::new();
+    for (name, policy) in &user.row_security.policies {
+        if let Some(condition) = &policy.condition
+            && (user.name == *used || policy.depends_on().contains(used))
+        {
+            let texts = condition.columns.iter().flatten().chain([name]).map(|text| KeyHash::of(text.as_bytes()).0);
+            hashes.extend(texts.chain([digest(&condition.query)]).flat_map(u64::to_le_bytes));
+        }
+    }
+    (!hashes.is_empty()).then(|| KeyHash::of(&hashes).0)
 }
 
 /// Stands for a view's text and for what the names in it mean. Entries of the log have these, so it must never change.
@@ -184,6 +219,7 @@ fn digest(view: &View) -> u64 {
     });
     let texts = names.chain([&*view.query]).chain(view.is_barrier.then_some("security_barrier"));
     let texts = texts.chain(view.is_materialized.then_some("materialized"));
+    let texts = texts.chain(view.is_invoker.then_some("security_invoker"));
     let hashes = texts.flat_map(|text| KeyHash::of(text.as_bytes()).0.to_le_bytes());
     KeyHash::of(&Vec::from_iter(hashes)).0
 }
@@ -229,6 +265,7 @@ impl Ddl {
             },
             Self::Access(ddl) => match ddl {
                 AccessDdl::CreateRole { name, .. }
+                | AccessDdl::LeavePolicies { name }
                 | AccessDdl::AlterRole { name, .. }
                 | AccessDdl::DropRole { name, .. } => vec![role(name)],
                 AccessDdl::SetMembership { group, member, .. } => vec![role(group), role(member)],
@@ -262,8 +299,26 @@ impl Ddl {
             },
             Self::Sequence(SequenceDdl::SetOwner { name, owner, .. }) => vec![identity(name), role(owner)],
             Self::Sequence(SequenceDdl::Remove { name, .. }) => vec![identity(name)],
+            Self::Policy(PolicyDdl { table, change }) => {
+                let (roles, condition) = match change {
+                    PolicyChange::Create { roles, condition, .. } => (Some(roles), condition.as_ref()),
+                    PolicyChange::Alter { roles, condition, .. } => (roles.as_ref(), condition.as_ref()),
+                    _ => (None, None),
+                };
+                let roles = roles.into_iter().flatten().filter(|name| *name != PUBLIC).map(|name| role(name));
+                let columns = condition.map(|condition| with_used(vec![definition(table)], &condition.query));
+                columns.unwrap_or_else(|| vec![identity(table)]).into_iter().chain(roles).collect()
+            }
             Self::Adopt(adoption) => vec![definition(&adoption.name)],
-            Self::Source(_) => Vec::new(),
+            Self::Counter(CounterDdl::Restart { id, user, .. }) => {
+                let alone = Premise::OnlyUser { id: *id, name: user.clone() };
+                vec![definition(user), Premise::counter(catalog, *id), alone]
+            }
+            Self::Counter(CounterDdl::SetOwner { table, .. }) => vec![identity(table)],
+            Self::Source(_)
+            | Self::Counter(CounterDdl::Ensure { .. } | CounterDdl::Advance { .. } | CounterDdl::Extend { .. }) => {
+                Vec::new()
+            }
         }
     }
 }

@@ -11,12 +11,13 @@ use silt_core::access::{RoleId, denied};
 use silt_core::catalog::{
     COPIES_SCHEMA, Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, LineageEdit, MirrorState,
     MirroredTable, OriginTable, PartialCopy, RewriteStage, ShardRewrite, SkippedRecords, SourceEdit, SourceKind,
-    SourceOptions, SourceServer, SourceSlot, SourceState,
+    SourceOptions, SourceServer, SourceSlot, SourceState, TopicAnswer,
 };
 use silt_core::error::SqlState;
 use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, TableId, UnixMillis};
 
 use super::alteration::check_schema;
+use super::marks::{self, FillValue};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SourceDdl {
@@ -55,6 +56,16 @@ pub enum SourceAlteration {
         is_awaited: bool,
     },
     Skip(RelationName, SkippedRecords),
+    /// For the rows of its own shard. With `has_departed`, also for those of shards that have left the table.
+    Fill {
+        table: RelationName,
+        column: String,
+        with: FillValue,
+        has_departed: bool,
+    },
+    FillAsTold(bool),
+    /// Resumes it from the record at which this table has stopped.
+    Answer(RelationName, TopicAnswer),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,6 +142,12 @@ impl SourceDdl {
     }
 
     pub(super) fn edits(&self, catalog: &Catalog) -> Result<Vec<Edit>> {
+        let mut edits = self.own_edits(catalog)?;
+        edits.extend(marks::removals(catalog, &edits));
+        Ok(edits)
+    }
+
+    fn own_edits(&self, catalog: &Catalog) -> Result<Vec<Edit>> {
         let draft_of = |task| {
             let source =
                 catalog.sources.by_task.get(task).ok_or_else(|| Error::retry("the source has been dropped"))?;
@@ -239,6 +256,7 @@ impl SourceDraft<'_> {
     }
 
     fn alter(mut self, alteration: &SourceAlteration) -> Result<Vec<Edit>> {
+        let is_answered = self.take_answer(alteration)?;
         if self.source.state == SourceState::Failed {
             self.source.state = SourceState::Running;
         }
@@ -252,7 +270,7 @@ impl SourceDraft<'_> {
         self.end_run();
         match alteration {
             SourceAlteration::Pause => self.source.state = SourceState::Paused,
-            SourceAlteration::Resume => {
+            SourceAlteration::Resume | SourceAlteration::Answer(..) => {
                 let source = &mut self.source;
                 source.state = SourceState::Running;
                 if source.epoch != self.catalog.epoch {
@@ -271,6 +289,7 @@ impl SourceDraft<'_> {
                     if !mirrors.insert(mirror) {
                         return Err(super::naming::already_exists(name));
                     }
+                    self.edits.extend(marks::adoption(self.catalog, mirror, self.source.shard())?);
                     if self.source.kind() == SourceKind::Kafka {
                         self.check_adoption(mirror, origin)?;
                         self.source.awaited_topics.retain(|topic| *topic != origin.topic.name);
@@ -299,8 +318,69 @@ impl SourceDraft<'_> {
             SourceAlteration::Skip(mirror, records) => {
                 Arc::make_mut(&mut self.table_at(self.place_of(mirror)?)?.origin).topic.skipped.push(*records)
             }
+            SourceAlteration::Fill { .. } if is_answered => {}
+            SourceAlteration::Fill { table, column, with, has_departed } => {
+                let table = &self.catalog.tables[&self.source.tables[self.place_of(table)?].mirror];
+                let (own, sources) = (self.source.shard(), &self.catalog.sources);
+                let is_chosen = |shard: Option<&str>| {
+                    let is_keeper = sources.keeper_of(table.id, shard).is_some_and(|it| it.task == self.source.task);
+                    shard == own || (*has_departed && is_keeper)
+                };
+                let mut schema = Schema::clone(&table.schema);
+                marks::fill(&table.name, &mut schema, column, with, is_chosen)?;
+                self.edits.push(marks::edit(table, schema));
+            }
+            SourceAlteration::FillAsTold(is_on) => {
+                self.source.options.fills_as_told = *is_on;
+                for table in self.source.tables.iter().filter(|_| *is_on) {
+                    self.edits.extend(marks::fill_as_told(&self.catalog.tables[&table.mirror], self.source.shard())?);
+                }
+            }
+        }
+        if self.source.state == SourceState::Running {
+            // It finds each again, unless this has settled it.
+            let asking = self.source.tables.iter_mut().filter(|table| table.origin.topic.question.is_some());
+            asking.for_each(|table| Arc::make_mut(&mut table.origin).topic.question = None);
         }
         Ok(self.put())
+    }
+
+    /// Gives a table's open question the answer that a statement names. Returns whether there was one.
+    fn take_answer(&mut self, alteration: &SourceAlteration) -> Result<bool> {
+        use SourceAlteration::*;
+        let name = &self.source.name;
+        let mirror = match alteration {
+            Resume if self.source.state == SourceState::Failed && self.source.question().is_some() => {
+                let stop = self.source.error.as_deref().unwrap_or_default();
+                let message = format!(
+                    "source \"{name}\" has stopped at a record with two meanings, so the statement must name the answer: {stop}"
+                );
+                return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message));
+            }
+            Answer(mirror, _) | Recopy(mirror) | Skip(mirror, _) | Fill { table: mirror, .. } => mirror,
+            _ => return Ok(false),
+        };
+        let place = self.place_of(mirror)?;
+        let origin = &mut self.source.tables[place].origin;
+        let Some(answers) = origin.topic.question.as_ref().map(|question| question.answers()) else {
+            let message = format!("source \"{name}\" has no question about {mirror}");
+            let refusal = Error::invalid(SqlState::OUT_OF_SEQUENCE, message);
+            return if matches!(alteration, Answer(..)) { Err(refusal) } else { Ok(false) };
+        };
+        let topic = &mut Arc::make_mut(origin).topic;
+        match alteration {
+            Answer(_, answer) if *answer == TopicAnswer::Recopy || !answers.contains(answer) => {
+                let words = self.source.answers().unwrap_or_default();
+                let message = format!("that does not answer the question about {mirror}, which takes {words}");
+                return Err(Error::invalid(SqlState::INVALID_PARAMETER, message));
+            }
+            Answer(_, answer) => topic.answer(*answer),
+            Recopy(_) => topic.answer(TopicAnswer::Recopy),
+            Fill { column, with: FillValue::Given(fill), .. } => return Ok(topic.answer_by_fill(column, fill.clone())),
+            Fill { .. } => return Ok(false),
+            _ => topic.question = None,
+        }
+        Ok(true)
     }
 
     /// A topic may feed a table that was there before, which another may have altered or begun to feed just now.
@@ -312,6 +392,9 @@ impl SourceDraft<'_> {
             return self.catalog.check_not_fed(mirror, None);
         }
         let mirror = &self.catalog.tables[&mirror];
+        if mirror.schema.ttl.is_some() {
+            return Err(Error::unsupported(format!("{} has a ttl, so it cannot be a mirror", mirror.name)));
+        }
         let names = mirror.schema.columns.iter().map(|column| &column.name);
         if shard_column.is_none() && !names.eq(origin.columns.iter().map(|column| &column.name)) {
             return Err(Error::retry(format!("{} was altered meanwhile", mirror.name)));

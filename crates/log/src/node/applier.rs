@@ -19,6 +19,7 @@ use silt_core::catalog::Catalog;
 use silt_core::envelope::Format;
 use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, NodeName, Result};
+use silt_host::lone_thread::{step_aside, step_aside_if};
 use silt_host::{Host, watch};
 use silt_store::Store;
 
@@ -32,13 +33,15 @@ use super::origin::{read_first_state, read_origin};
 use super::raft::{LogId, RaftEntry, Types, genesis, log_id, snapshot_meta};
 use super::wal::Wal;
 use crate::messages::{Decided, FeedEntries, FeedPage, SeenEntry};
-use crate::proposal::{Command, Reply};
+use crate::proposal::{Command, ProposalHeader, Reply};
 use crate::snapshot::{CatalogUpdate, LastWrites, SnapshotUpdate};
-use crate::{LogSettings, Maintenance, StateMachine};
+use crate::{LogSettings, Maintenance, Op, ReadSet, StateMachine};
 
 pub(super) const IMAGE: Format = Format { name: "the state machine's snapshot", magic: *b"SLDG" };
 pub(super) const IMAGE_FILE: &str = "snapshot";
 const MAX_FEED_ENTRIES: usize = 4096;
+/// The keys of so many bytes of writes are searched in about a millisecond.
+const MAX_QUICK_SEARCH_BYTES: u64 = 4 << 20;
 const MAX_TERMS: usize = 1024;
 
 /// The state machine after one entry.
@@ -195,7 +198,19 @@ impl Applied {
         SnapshotUpdate { lsn: state.lsn(), catalog, last_writes }
     }
 
-    fn apply(&mut self, entry: RaftEntry) -> Result<Option<Reply>> {
+    /// Whether deciding it may cost more than its size, because it may edit the catalog or search far back among the recent writes.
+    fn may_take_long(&self, command: &Command) -> bool {
+        let is_old = |read: &ReadSet| self.history.totals_after(read.since).cost_bytes > MAX_QUICK_SEARCH_BYTES;
+        let edits = |op: &Op<_>| matches!(op, Op::Ddl(_) | Op::Load(_));
+        matches!(command, Command::Maintain(_))
+            || command
+                .commits()
+                .iter()
+                .any(|commit| commit.ops.iter().any(edits) || commit.read_sets.iter().any(is_old))
+    }
+
+    /// `header` is that of the entry's proposal, if it has one.
+    fn apply(&mut self, entry: RaftEntry, header: Option<ProposalHeader>) -> Option<Reply> {
         let state = &mut self.now.state;
         assert_eq!(entry.log_id.index, state.lsn().next().0, "an LSN is a Raft index");
         if entry.log_id.leader_id != self.now.last.leader_id {
@@ -205,12 +220,11 @@ impl Applied {
             }
         }
         self.now.last = entry.log_id;
-        let EntryPayload::Normal(stamped) = entry.payload else {
+        let (EntryPayload::Normal(stamped), Some(header)) = (entry.payload, header) else {
             state.skip();
             self.history.push(state.now(), Vec::new(), Totals::default());
-            return Ok(None);
+            return None;
         };
-        let header = stamped.proposal.header()?;
         let open_checkpoint = state.catalog().open_checkpoint;
         let mut totals = Totals::of(&header.command, stamped.proposal.size_bytes());
         let writes = Vec::from_iter(header.command.batch_headers().map(|it| (it.table, it.hashes.len() as u64)));
@@ -249,7 +263,7 @@ impl Applied {
                 self.checkpointed = Some(self.at_checkpoint.clone());
             }
         }
-        Ok(Some(reply))
+        Some(reply)
     }
 }
 
@@ -268,8 +282,9 @@ impl Applier {
         }))
     }
 
+    /// The caller must hold no other lock, since a long entry may be being applied.
     pub fn applied(&self) -> MutexGuard<'_, Applied> {
-        self.0.applied.lock()
+        self.0.applied.try_lock().unwrap_or_else(|| step_aside(|| self.0.applied.lock()))
     }
 
     pub fn last_applied(&self) -> watch::Receiver<LogId> {
@@ -358,12 +373,20 @@ impl RaftStateMachine<Types> for Applier {
             }
             for (entry, (log_id, responder)) in entries.into_iter().zip(&mut responders) {
                 assert_eq!(entry.log_id, log_id, "a committed entry never changes");
-                let reply = self.applied().apply(entry).map_err(io::Error::other)?;
+                let header = match &entry.payload {
+                    EntryPayload::Normal(stamped) => Some(stamped.proposal.header().map_err(io::Error::other)?),
+                    _ => None,
+                };
+                let is_long = header.as_ref().is_some_and(|header| self.applied().may_take_long(&header.command));
+                let reply = step_aside_if(is_long, || self.applied().apply(entry, header));
                 if let Some(responder) = responder {
                     responder.send(reply);
                 }
             }
             self.announce(&self.applied());
+            if responders.peek().is_some() {
+                tokio::task::yield_now().await;
+            }
         }
         Ok(())
     }
@@ -382,9 +405,11 @@ impl RaftStateMachine<Types> for Applier {
         let image: StateImage =
             self.0.host.cores.foreground(move || IMAGE.decode(&sent)).await.map_err(io::Error::other)?;
         self.save(image.last, bytes).await?;
-        let mut applied = self.applied();
-        *applied = Applied::at(image, &self.0.settings);
-        self.announce(&applied);
+        step_aside(|| {
+            let mut applied = self.applied();
+            *applied = Applied::at(image, &self.0.settings);
+            self.announce(&applied);
+        });
         Ok(())
     }
 

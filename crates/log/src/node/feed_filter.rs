@@ -16,7 +16,7 @@ use silt_core::catalog::{Catalog, Tablet};
 use silt_core::{KeyHash, Lsn, NodeName, Result, TableId, TabletId};
 
 use crate::messages::{Decided, FeedEntries};
-use crate::record::PackedRecords;
+use crate::record::{PackedRecords, RowForm};
 use crate::{Record, Step};
 
 /// Readers that keep up are only milliseconds apart.
@@ -40,7 +40,7 @@ impl UnpackedEntries {
         if let Some(record) = records.get(&entry.lsn) {
             return Ok(record.clone());
         }
-        let record = Arc::new(entry.record()?);
+        let record = Arc::new(entry.record(RowForm::Rows)?);
         *size_bytes += record.change_bytes();
         records.insert(entry.lsn, record.clone());
         while (*size_bytes > MAX_UNPACKED_BYTES || records.len() > MAX_UNPACKED_ENTRIES)

@@ -1,5 +1,6 @@
 //! A leader that is about to stop asks a follower to call an election at once, which saves writers the timeout.
 //! So does one that no query node can reach, though they reach a follower: Raft alone would see nothing wrong.
+//! And so does one whose [disk is slow](super::slow_disk).
 //!
 //! It is only an early election, so [`recovery`](super::recovery) needs no new clause: every ballot still passes the
 //! voters' floors. But it would bypass the switch that keeps a node from campaigning below its own floor, so a node
@@ -36,6 +37,15 @@ impl Voting {
         };
         let is_done = matches!(timeout(self.settings.election_timeout, handing_over).await, Ok(Some(())));
         tracing::info!(heir, is_done, "handed over");
+    }
+
+    pub(super) async fn hand_over_if_disk_is_slow(&self, term: u64) {
+        let winners = self.peers.disk_races.winners(term);
+        let Some(cluster) = self.identity_file.cluster().filter(|_| !winners.is_empty()) else { return };
+        tracing::warn!("this leader's disk is much slower than those of the other log nodes, so it gives way");
+        // If no election comes of it, trying again at once would only hold up the writers again.
+        self.peers.disk_races.note_giving_way();
+        self.hand_over(|name| winners.iter().any(|&winner| cluster.voters[winner].name == *name)).await;
     }
 }
 

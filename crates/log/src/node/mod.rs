@@ -26,6 +26,7 @@ mod raft;
 mod recovery;
 mod replication;
 mod runtime;
+mod slow_disk;
 mod stall;
 mod wal;
 mod witnesses;
@@ -59,6 +60,7 @@ use self::pledges::Pledges;
 use self::raft::{Append, Types, VoterId};
 use self::recovery::Floor;
 use self::runtime::seeded;
+use self::slow_disk::DiskRaces;
 use self::stall::Stall;
 use self::wal::Wal;
 use crate::commit_delay::{CommitDelay, GroupQueue};
@@ -213,7 +215,7 @@ impl LogNodeState {
     }
 
     async fn take_part(self: &Arc<Self>) -> Result<()> {
-        let (appends, queue) = GroupQueue::of_leader(self.settings.commit_delay);
+        let (appends, queue) = GroupQueue::of_leader(self.settings.commit_delay, &self.host.clock);
         let (voting, wal) = self.start_voting(appends).await?;
         *self.voting.write() = Some(voting.clone());
         let mut tasks = JoinSet::new();
@@ -267,6 +269,7 @@ impl LogNodeState {
             target: voter_id,
             quick_timeout: settings.election_timeout / 2,
             stall: Stall::new(cluster.voters.len(), settings),
+            disk_races: DiskRaces::new(cluster.voters.len(), settings),
             stopped: self.stopped.clone(),
             announced_commit: Arc::default(),
             purging_through: Arc::default(),
@@ -352,7 +355,11 @@ impl LogNodeState {
     async fn report(self: Arc<Self>) -> Result<()> {
         let client = LogClient::connect(&self.host, std::slice::from_ref(&self.me.rpc), self.settings.clone()).await;
         let voting = self.voting()?;
+        // SQL shows it as a BIGINT.
+        let run = Some(self.host.random.next_u64() >> 1);
         let report = || Report {
+            run,
+            clock: Some(self.host.clock.now()),
             hears_stranded: voting.heard_stranded.read().is_some_and(|at| at.elapsed() < 2 * POLL_WAIT),
             ..Report::new(Member { state: *self.state.read(), ..self.me.clone() })
         };

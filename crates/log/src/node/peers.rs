@@ -28,6 +28,7 @@ use super::cluster::{AddressClaim, IdentityFile};
 use super::raft::{LogId, Types, Vote, VoterId};
 use super::replication::{AppendOrder, pipelined};
 use super::runtime::seeded;
+use super::slow_disk::DiskRaces;
 use super::stall::Stall;
 use super::wal::{self, Wal};
 use super::{LogNodeState, Voting};
@@ -99,6 +100,7 @@ pub(super) struct Peer {
     pub target: VoterId,
     pub quick_timeout: Duration,
     pub stall: Stall,
+    pub disk_races: DiskRaces,
     /// openraft's tasks outlive a crash by a moment. This token stops them from sending meanwhile.
     pub stopped: CancellationToken,
     pub announced_commit: Arc<AtomicU64>,
@@ -150,12 +152,12 @@ impl Peer {
         }
         self.announced_commit.fetch_max(request.leader_commit.map_or(0, |last| last.index), Ordering::SeqCst);
         let wait = bulk_timeout(request.entries.iter().map(wal::size_bytes).sum());
-        let appended = if request.entries.is_empty() {
+        let (began, term, is_heartbeat) = (Instant::now(), request.vote.leader_id.term, request.entries.is_empty());
+        let appended = if is_heartbeat {
             let appended = self.call(RaftHeartbeat(request), self.quick_timeout).await?;
             self.stall.note_heartbeat(self.target);
             appended
         } else {
-            let began = Instant::now();
             let reply = match order {
                 AppendOrder::Alone => self.call(AppendEntries(request), wait).await,
                 // It may have to wait for the sync of those ahead of it too.
@@ -170,8 +172,12 @@ impl Peer {
         Ok(match appended {
             Appended::Through(last) => {
                 last.inspect(|&last| self.stall.note(self.target, last, *synced.borrow()));
+                let theirs = began.elapsed();
                 // Clause 4: two followers' acknowledgments must not commit an entry that the leader could still lose.
                 let synced = timeout(wait, synced.wait_for(|synced| Some(*synced) >= last)).await;
+                if !is_heartbeat {
+                    self.disk_races.note(term, self.target, theirs, began.elapsed());
+                }
                 if synced != Ok(Ok(())) {
                     return Err(own_disk_is_behind());
                 }
@@ -388,6 +394,7 @@ mod tests {
             target: 1,
             quick_timeout,
             stall: Stall::new(2, &settings),
+            disk_races: DiskRaces::new(2, &settings),
             stopped,
             announced_commit,
             purging_through,

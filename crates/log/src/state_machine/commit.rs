@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{AccessEdit, RoleId, role_and_source_name};
-use silt_core::catalog::{Catalog, Edit, SourceEdit};
+use silt_core::catalog::{Catalog, CounterEdit, Edit, SourceEdit};
 use silt_core::change::KeyHashes;
 use silt_core::error::SqlState;
 use silt_core::{ClusterTaskId, ColumnDefault, Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
@@ -20,7 +20,7 @@ use super::departures::UncountedTruncations;
 use super::recent::Search;
 use crate::bounds::CommitCost;
 use crate::proposal::{BatchHeader, Commit, Decision, StagingPiece};
-use crate::{Conflict, Ddl, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId};
+use crate::{Conflict, CounterValues, Ddl, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId};
 
 const MAX_SOURCES: usize = 1 << 20;
 const MAX_SOURCE_NAME_BYTES: usize = 1024;
@@ -44,9 +44,14 @@ struct CommitPlan {
 }
 
 impl CommitPlan {
-    /// The tables that remain, and whose rows it replaces.
-    fn emptied_tables(&self) -> BTreeSet<TableId> {
+    /// The tables that remain, and whose rows it replaces. `before` is the catalog before it.
+    fn emptied_tables(&self, before: &Catalog) -> BTreeSet<TableId> {
         let emptied = self.decisions.iter().filter_map(|decision| match decision {
+            Decision::Edit(Edit::CommitLoad { load, .. })
+                if before.loads.get(load).is_some_and(|it| it.appends_to.is_some()) =>
+            {
+                None
+            }
             Decision::Edit(Edit::TruncateTable { table } | Edit::CommitLoad { table, .. }) => Some(*table),
             _ => None,
         });
@@ -222,6 +227,16 @@ impl StateMachine {
                     for (table, needed) in needs.iter().filter_map(|(id, it)| Some((plan.catalog.tables.get(id)?, it)))
                     {
                         plan.catalog.access.check_named(actor, &table.name, *needed)?;
+                        // An owner may lift its own policies for a part of its transaction.
+                        let owner = plan.catalog.access.relation(&table.name).owner;
+                        let changes_policies =
+                            |op: &Op<_>| matches!(op, Op::Ddl(ddl) if matches!(**ddl, Ddl::Policy(_)));
+                        if let Err(bound) = plan.catalog.check_unbound(actor, table)
+                            && !(plan.catalog.access.has_rights_of(actor, owner)
+                                && commit.ops.iter().any(changes_policies))
+                        {
+                            return Err(bound.into());
+                        }
                     }
                 }
                 &Op::CheckLogin { login, role } => self.catalog.access.check_login(login, role)?,
@@ -241,7 +256,11 @@ impl StateMachine {
                         plan.cost.add(&plan.catalog, ddl.is_from_the_past(), &edits)?;
                     }
                     for edit in edits {
-                        check_not_fed(&plan.catalog, &edit, task)?;
+                        // A statement about a source may change its tables' gaps, and ends its run as it does so.
+                        let has_marks = matches!(&edit, Edit::AlterTable { schema, .. } if schema.marks.is_some());
+                        if !(has_marks && matches!(**ddl, Ddl::Source(_)) || ddl.only_reorders()) {
+                            check_not_fed(&plan.catalog, &edit, task)?;
+                        }
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
                             aliases.push((*alias, *table));
                         }
@@ -281,7 +300,13 @@ impl StateMachine {
                     plan.decisions.push(Decision::Edit(edit));
                 }
                 &Op::UsedValues { table, sequence, count } => {
-                    if let Some(edit) = reservation(&plan.catalog, id_of(table), sequence, count) {
+                    if let Some(edit) = old_reservation(&plan.catalog, id_of(table), sequence, count) {
+                        Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
+                        plan.decisions.push(Decision::Edit(edit));
+                    }
+                }
+                &Op::UsedCounter(values) => {
+                    if let Some(edit) = reservation(&plan.catalog, values) {
                         Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
                         plan.decisions.push(Decision::Edit(edit));
                     }
@@ -307,7 +332,7 @@ impl StateMachine {
         let mut closing = uncounted.corrections(&plan.catalog);
         if commit.keeps_departures && commit.ops.iter().any(|op| matches!(op, Op::Ddl(_) | Op::Load(_))) {
             closing.extend(plan.catalog.appoint_heirs(&self.catalog));
-            closing.extend(plan.emptied_tables().into_iter().map(Edit::NoteEmptying));
+            closing.extend(plan.emptied_tables(&self.catalog).into_iter().map(Edit::NoteEmptying));
         }
         for edit in closing {
             Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
@@ -421,19 +446,25 @@ fn check_not_fed(catalog: &Catalog, edit: &Edit, task: Option<ClusterTaskId>) ->
     }
 }
 
-/// A column may share the sequence of a table that the same transaction has created, and so knows only by its alias.
+/// Before data version 18, a column could share the sequence of a table that its transaction knew only by an alias.
 fn resolve_lenders(edit: &mut Edit, id_of: impl Fn(TableId) -> TableId) {
     let (Edit::CreateTable { schema, .. } | Edit::AlterTable { schema, .. }) = edit else { return };
     for column in &mut Arc::make_mut(schema).columns {
-        if let ColumnDefault::Sequence(sequence) = &mut column.default {
+        if let ColumnDefault::OldSequence(sequence) = &mut column.default {
             sequence.lender = sequence.lender.map(|(table, column)| (id_of(table), column));
         }
     }
 }
 
-/// The edit that reserves so many more values of a sequence, if the sequence exists.
-pub(super) fn reservation(catalog: &Catalog, table: TableId, sequence: SequenceId, more: u64) -> Option<Edit> {
-    let owner = catalog.tables.get(&table).filter(|table| table.schema.has_sequence(sequence))?;
+/// The edit that reserves the values, unless their run is over.
+pub(super) fn reservation(catalog: &Catalog, CounterValues { id, run, floor, count }: CounterValues) -> Option<Edit> {
+    let counter = catalog.counters.by_id.get(&id).filter(|counter| counter.run == run)?;
+    Some(Edit::Counter(CounterEdit::Reserve { id, first: counter.further(counter.next, floor), count }))
+}
+
+/// The same for a sequence from before data version 18.
+pub(super) fn old_reservation(catalog: &Catalog, table: TableId, sequence: SequenceId, more: u64) -> Option<Edit> {
+    let owner = catalog.tables.get(&table).filter(|table| table.schema.has_old_sequence(sequence))?;
     let count = owner.reserved.get(&sequence).unwrap_or(&0).checked_add(more)?;
     Some(Edit::ReserveValues { table, sequence, count })
 }

@@ -9,6 +9,8 @@ use super::StateMachine;
 use super::checks::require;
 use crate::HistoryCommand;
 
+/// Each has a statement's text of up to 4 KiB, and every node holds the catalog.
+const MAX_PARKED_RECORDS: usize = 1024;
 const MAX_NAMES: usize = 1024;
 const MAX_NAME_BYTES: usize = 255;
 
@@ -54,6 +56,14 @@ impl StateMachine {
                 HistoryEdit::SaveDeparted { saved, tables }
             }
             HistoryCommand::GiveUp { tables, why } => HistoryEdit::GiveUp { tables, why },
+            HistoryCommand::NoteDamage { table, damage } => HistoryEdit::NoteDamage { table, damage },
+            HistoryCommand::Park(records) => {
+                if self.catalog.history.parked_records.len() + records.len() > MAX_PARKED_RECORDS {
+                    return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "too many records of DDL wait to be written"));
+                }
+                HistoryEdit::SetParked(records.into_iter().map(|(id, row)| (id, Some(row.into()))).collect())
+            }
+            HistoryCommand::Unpark(ids) => HistoryEdit::SetParked(ids.into_iter().map(|id| (id, None)).collect()),
             HistoryCommand::Thin => HistoryEdit::Thin,
             HistoryCommand::NoteUpgrade => {
                 require(self.catalog.history.last_old_checkpoint.is_none(), "the upgrade has been noted")?;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_core::Lsn;
-use silt_core::catalog::Edit;
+use silt_core::catalog::{CounterEdit, Edit};
 
 use crate::Op;
 use crate::proposal::{Commit, Decision};
@@ -23,8 +23,9 @@ impl LastDdl {
         }
     }
 
-    pub fn note(&mut self, lsn: Lsn, decisions: &[Decision]) {
-        if decisions.iter().any(|decision| matches!(decision, Decision::Edit(edit) if !is_upkeep(edit))) {
+    pub fn note(&mut self, lsn: Lsn, decisions: &[Decision], has_more_upkeep: bool) {
+        let is_ddl = |edit| !(is_upkeep(edit) || has_more_upkeep && is_later_upkeep(edit));
+        if decisions.iter().any(|decision| matches!(decision, Decision::Edit(edit) if is_ddl(edit))) {
             self.0 = self.0.and(Some(lsn));
         }
     }
@@ -53,14 +54,31 @@ fn is_upkeep(edit: &Edit) -> bool {
             | Edit::AddHeat { .. }
             | Edit::AutoRollup(_)
             | Edit::ReserveValues { .. }
+            | Edit::Counter(CounterEdit::Reserve { .. })
+    )
+}
+
+/// What has been upkeep too since data version 18. The same holds for this list. A `DROP` or a restore that changes the history has
+/// other edits as well.
+fn is_later_upkeep(edit: &Edit) -> bool {
+    matches!(
+        edit,
+        Edit::History(_)
+            | Edit::PutMember(_)
+            | Edit::RemoveMember { .. }
+            | Edit::SetUnwitnessedMarks(_)
+            | Edit::SetObjectors(_)
+            | Edit::Pool { .. }
     )
 }
 
 #[cfg(test)]
 mod tests {
+    use silt_core::catalog::{HeatMap, PoolEdit};
     use silt_core::{ColumnType, Epoch, Schema};
 
-    use crate::{CommitRequest, Ddl, Maintenance, Op, Outcome, StateMachine};
+    use crate::proposal::{Command, ProposalBuilder, ProposalHeader, Reply};
+    use crate::{CommitRequest, Ddl, HistoryCommand, Maintenance, Op, Outcome, StateMachine};
 
     #[test]
     fn a_catalog_may_be_assumed_from_the_last_ddl_on() {
@@ -75,5 +93,25 @@ mod tests {
         let create = Ddl::create_table("t", Schema::new(&[("k", ColumnType::BigInt)], 1), 1);
         let after = state.commit(CommitRequest::of([create.into()])).1.lsn;
         assert!(!may_assume(state, before) && may_assume(state, after));
+    }
+
+    #[test]
+    fn an_edit_of_the_history_or_of_a_pool_counts_as_ddl_only_among_old_entries() {
+        let state = &mut StateMachine::new(Epoch(1));
+        for (has_more_upkeep, is_refused) in [(false, true), (true, false)] {
+            let assume = |state: &mut StateMachine, lsn| {
+                let mut commit = ProposalBuilder::default().commit(&CommitRequest::of([Op::AssumeCatalog(lsn)]));
+                commit.has_more_upkeep = has_more_upkeep;
+                let id = u128::MAX - u128::from(state.lsn().0);
+                state.decide(ProposalHeader { id, after: state.lsn(), command: Command::Commit(vec![commit]) }).0
+            };
+            assume(state, state.lsn());
+            let before = state.lsn();
+            state.propose(Maintenance::History(HistoryCommand::Thin)).0.unwrap();
+            assert_eq!(assume(state, before) == Reply::Commit(vec![Ok(Outcome::CatalogChanged)]), is_refused);
+            let (before, heat) = (state.lsn(), PoolEdit::AddHeat(HeatMap::default()));
+            state.propose(Maintenance::Pool("default".parse().unwrap(), heat)).0.unwrap();
+            assert_eq!(assume(state, before) == Reply::Commit(vec![Ok(Outcome::CatalogChanged)]), is_refused);
+        }
     }
 }

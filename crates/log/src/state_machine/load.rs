@@ -9,6 +9,9 @@
 //! The state machine cannot see rows, so it takes the coordinator's word that the table was empty at some snapshot. What
 //! it checks is that nothing has happened to the table since. A load locks nothing: a writer always wins, and the load
 //! fails.
+//!
+//! For an append, the coordinator vouches instead that the table's files have all its rows and tombstones, and none of the load's keys.
+//! So no compaction of that table begins while the load is open, and the commit checks that no other job has given it a file.
 
 use std::sync::Arc;
 
@@ -62,12 +65,20 @@ impl StateMachine {
                 require(is_sound, "the terms of the copy are malformed")?;
                 Some(Edit::BeginLoad(Arc::new(Load { copy: Some(copy), ..self.new_load(table, coordinator)? })))
             }
+            LoadCommand::BeginAppend { table, coordinator, bulk } => {
+                let load = self.new_load(table, coordinator)?;
+                check_unchanged(catalog, table, self.recent.last_write(table), bulk)?;
+                let hash_ranges = Vec::from_iter(catalog.tablets_of(&catalog.tables[&table]).map(|it| it.hashes));
+                let is_sound = hash_ranges.len() == bulk.tablets as usize && bulk.empty_at < self.lsn;
+                require(is_sound, "the terms of the load are malformed")?;
+                Some(Edit::BeginLoad(Arc::new(Load { bulk: Some(bulk), appends_to: Some(hash_ranges), ..load })))
+            }
             LoadCommand::Announce { load, files } => {
                 check_files(open_load(catalog, load)?, &files)?;
                 Some(Edit::AnnounceLoad { load, files })
             }
-            LoadCommand::Place { load } if open_load(catalog, load)?.copy.is_some() => {
-                Some(Edit::PlaceLoad { load, replicas: place_copy(catalog, &catalog.loads[&load])? })
+            LoadCommand::Place { load } if shares_files(open_load(catalog, load)?) => {
+                Some(Edit::PlaceLoad { load, replicas: place_beside_table(catalog, &catalog.loads[&load])? })
             }
             LoadCommand::Place { load } => {
                 let bulk = bulk_terms(open_load(catalog, load)?)?;
@@ -91,6 +102,7 @@ impl StateMachine {
             files,
             replicas,
             copy: None,
+            appends_to: None,
         })
     }
 
@@ -101,12 +113,20 @@ impl StateMachine {
         }
         let load = open_load(catalog, id)?;
         check_unchanged(catalog, load.table, self.recent.last_write(load.table), bulk_terms(load)?)?;
+        if load.appends_to.is_some() && catalog.files_of(load.table).any(|file| file.id.job > id) {
+            let name = &catalog.tables[&load.table].name;
+            return Err(Error::retry(format!("{name} was folded during the load; nothing was written")));
+        }
         commit_load(catalog, load, load.table)
     }
 }
 
-/// A copy's tablet goes where the original's is, if those nodes are up, because they have its key indexes.
-fn place_copy(catalog: &Catalog, load: &Load) -> Result<Vec<Vec<NodeName>>> {
+fn shares_files(load: &Load) -> bool {
+    load.copy.is_some() || load.appends_to.is_some()
+}
+
+/// Each tablet goes where the table's own is, if those nodes are up, because they have its key indexes.
+fn place_beside_table(catalog: &Catalog, load: &Load) -> Result<Vec<Vec<NodeName>>> {
     let hash_ranges = load.hash_ranges();
     let is_up = |name: &NodeName| catalog.members.get(name).is_some_and(|member| member.state == MemberState::Up);
     let beside_original = |hashes: &HashRange| {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use silt_core::catalog::{
-    Catalog, Edit, FoldScope, HeatMap, Job, JobOutput, MemberState, Pool, PoolEdit, Role, Rosters, Tablet,
+    Catalog, CounterEdit, Edit, Expiry, FoldScope, HeatMap, Job, JobOutput, MemberState, Pool, PoolEdit, Role, Rosters,
+    Tablet,
 };
 use silt_core::names::is_temporary_schema;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
@@ -12,10 +13,10 @@ use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 use super::StateMachine;
 use super::checks::{distinct, divides, refusal, require};
 use super::cluster_tasks::task_edits;
-use super::commit::reservation;
+use super::commit::{old_reservation, reservation};
 use crate::ddl::drop_schema;
 use crate::proposal::Decision;
-use crate::{Accepted, JobPlan, Maintenance, sequence_gone};
+use crate::{Accepted, ExpiryCommand, JobPlan, Maintenance, counter_gone};
 
 const MAX_PINS: usize = 16_384;
 
@@ -83,7 +84,8 @@ impl StateMachine {
         let files_free = files.iter().all(|file| tablet.files.contains_key(file) && taken.insert(file));
         let delta_free = !folds_delta || !self.catalog.jobs_of(id).any(|job| job.folds_delta);
         let has_scope = scope != FoldScope::BeforeSplit || tablet.split.is_some();
-        (files_free && delta_free && has_scope).then(|| Job {
+        let may_begin = folds_delta || !self.catalog.is_being_appended_to(tablet.table);
+        (files_free && delta_free && has_scope && may_begin).then(|| Job {
             id: self.catalog.next.job,
             tablet: id,
             begun: self.lsn,
@@ -97,6 +99,21 @@ impl StateMachine {
             runner,
             output: None,
         })
+    }
+
+    fn expiry_after(&self, command: ExpiryCommand) -> Option<Expiry> {
+        let expiry = self.catalog.expiry;
+        match command {
+            ExpiryCommand::Read { time, max_jump_ms } => {
+                Some(expiry.after_reading(time, self.log_time().steady, max_jump_ms))
+            }
+            ExpiryCommand::Rest => {
+                let is_unused = self.catalog.tables.values().all(|table| table.schema.ttl.is_none());
+                (expiry.is_on() && is_unused).then_some(Expiry::Ready)
+            }
+            ExpiryCommand::Switch(true) => (!expiry.is_on()).then_some(Expiry::Ready),
+            ExpiryCommand::Switch(false) => Some(Expiry::Off),
+        }
     }
 
     /// `None` if things are already as the command wants them.
@@ -118,9 +135,11 @@ impl StateMachine {
                 }
             },
             Maintenance::ReserveValues { table, sequence, count } => {
-                let edit = reservation(catalog, table, sequence, count.into());
-                Some(edit.ok_or_else(sequence_gone)?)
+                let edit = old_reservation(catalog, table, sequence, count.into());
+                Some(edit.ok_or_else(counter_gone)?)
             }
+            Maintenance::ReserveCounter(values) => Some(reservation(catalog, values).ok_or_else(counter_gone)?),
+            Maintenance::JoinSequences => catalog.needs_joining().then_some(Edit::Counter(CounterEdit::JoinSequences)),
             Maintenance::Swap { job } => {
                 require(open_job(catalog, job)?.output.is_some(), "the job has announced no output")?;
                 Some(Edit::Swap { job })
@@ -217,6 +236,7 @@ impl StateMachine {
                 catalog.members.contains_key(&name).then_some(Edit::RemoveMember { name })
             }
             Maintenance::SetForeignKeys(to) => (catalog.foreign_keys != to).then_some(Edit::SetForeignKeys(to)),
+            Maintenance::Expiry(command) => self.expiry_after(command).map(Edit::SetExpiry),
             Maintenance::SetFolding(on) => (catalog.folding != on).then_some(Edit::SetFolding(on)),
             Maintenance::SetRosters(rosters) => {
                 check_rosters(catalog.default_pool(), &rosters)?;

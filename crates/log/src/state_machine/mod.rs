@@ -90,6 +90,9 @@ pub struct StateMachine {
     checkpoint_began: Option<LogTime>,
     #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
     last_ddl: LastDdl,
+    /// Whether any commit has [said so](crate::proposal::Commit::has_more_upkeep).
+    #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
+    has_more_upkeep: bool,
     /// The tables that have not been written since they were truncated, and when that was. A dropped one stays while its truncation is kept.
     #[serde(deserialize_with = "silt_core::envelope::bounded_map_since::<17, _, _, _>")]
     emptied: OrdMap<TableId, Lsn>,
@@ -148,6 +151,7 @@ impl StateMachine {
             delta_uses: BTreeMap::new(),
             checkpoint_began: None,
             last_ddl: LastDdl::default(),
+            has_more_upkeep: false,
         }
     }
 
@@ -245,6 +249,7 @@ impl StateMachine {
             return (reply, decisions);
         }
         self.last_ddl.start_if_asked(self.lsn, header.command.commits());
+        self.has_more_upkeep |= header.command.commits().iter().any(|commit| commit.has_more_upkeep);
         if matches!(header.command, Command::Maintain(Maintenance::History(HistoryCommand::NoteVacuum(_)))) {
             self.replies.forget_bounds();
         }
@@ -256,7 +261,7 @@ impl StateMachine {
             Command::Stage(piece) => Reply::Stage(self.decide_piece(piece, &mut decisions)),
             Command::Maintain(command) => Reply::Maintain(self.decide_maintenance(command, &mut decisions)),
         };
-        self.last_ddl.note(self.lsn, &decisions);
+        self.last_ddl.note(self.lsn, &decisions, self.has_more_upkeep);
         self.replies.remember(header.id, self.lsn, &reply);
         (reply, decisions)
     }

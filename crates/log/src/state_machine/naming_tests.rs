@@ -80,6 +80,7 @@ fn a_view_from_before_schemas_follows_its_table() {
         bound_names: Default::default(),
         id: None,
         is_barrier: false,
+        is_invoker: false,
         is_materialized: false,
     };
     let create = Ddl::CreateView { name: "v".into(), view: old, or_replace: false };

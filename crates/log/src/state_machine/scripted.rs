@@ -7,6 +7,7 @@ use silt_core::change::Batch;
 use super::StateMachine;
 use crate::compression::Compression;
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply, StagingPiece};
+use crate::record::RowForm;
 use crate::{Accepted, CommitRequest, Maintenance, Outcome, Record, StagingId};
 
 impl StateMachine {
@@ -46,6 +47,6 @@ impl StateMachine {
         let header = ProposalHeader { id: self.lsn.0.into(), after: self.lsn, command };
         let proposal = Proposal::new(&header, builder.body(Compression::Lz4));
         let (reply, decisions) = self.decide(header);
-        (reply, proposal.record(self.lsn, self.now, &decisions).expect("it was packed a moment ago"))
+        (reply, proposal.record(self.lsn, self.now, &decisions, RowForm::Rows).expect("it was packed a moment ago"))
     }
 }

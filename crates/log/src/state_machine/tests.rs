@@ -142,7 +142,18 @@ fn file(id: FileId, hashes: HashRange) -> Arc<File> {
     let (first_key, last_key) = (Bytes::new(), Bytes::new());
     let index = KeyIndex { object: "index".into(), size_bytes: 1, markers: 0, first_key, last_key, digest: None };
     let (footer, columns) = (Some(extent()), Vec::new().into());
-    Arc::new(File { id, hashes, rows: 10, block_bytes: 0, footer, footer_checksum: 0, index, columns, bitmap: None })
+    Arc::new(File {
+        id,
+        hashes,
+        rows: 10,
+        block_bytes: 0,
+        footer,
+        footer_checksum: 0,
+        index,
+        columns,
+        bitmap: None,
+        sorted_by: Vec::new(),
+    })
 }
 
 #[test]
@@ -228,6 +239,7 @@ fn nothing_is_taken_from_under_a_view() {
             bound_names: Default::default(),
             id: None,
             is_barrier: false,
+            is_invoker: false,
             is_materialized: false,
         },
         or_replace: true,
@@ -342,7 +354,7 @@ fn transactions_in_one_entry_see_those_before_them() {
     let proposal = Proposal::new(&header, builder.body(Compression::Zstd));
     let (Reply::Commit(outcomes), decisions) = state.decide(header) else { panic!() };
     assert!(matches!(outcomes[1], Ok(Outcome::Conflict { checked, .. }) if checked == since));
-    let record = proposal.record(state.lsn(), state.now(), &decisions).unwrap();
+    let record = proposal.record(state.lsn(), state.now(), &decisions, crate::record::RowForm::Rows).unwrap();
     assert_eq!(record.steps, ["a", "c"].map(|keys| Step::Write(batch(T, 0, keys))));
 }
 
@@ -444,7 +456,7 @@ fn no_staging_spans_a_checkpoint_and_only_the_open_checkpoint_is_finished() {
     assert_eq!([finish(abandoned), finish(open), finish(open)], [false, true, false]);
 }
 
-/// Makes `v` a `SERIAL`, or gives it a new sequence.
+/// Makes `v` a `SERIAL`, or gives it a new sequence, as an entry from before data version 18 did.
 fn number_by(id: u64) -> Ddl {
     let kind = SequenceKind::Serial;
     let sequence = Sequence {
@@ -458,7 +470,7 @@ fn number_by(id: u64) -> Ddl {
         lender: None,
         original: None,
     };
-    alter(Alteration::SetDefault { name: "v".into(), default: ColumnDefault::Sequence(sequence) })
+    alter(Alteration::SetDefault { name: "v".into(), default: ColumnDefault::OldSequence(sequence) })
 }
 
 #[test]
@@ -482,6 +494,41 @@ fn ranges_of_a_sequence_never_overlap() {
     assert_eq!(script.ddl(number_by(2)), "ok");
     assert_eq!((reserve(&mut script, 1, 10), reserve(&mut script, 2, 10)), (None, Some(10)));
     assert_eq!(script.follower.tables[&T].reserved.len(), 1);
+}
+
+#[test]
+fn a_joined_sequence_goes_on_as_a_counter_until_nothing_points_to_it() {
+    let mut script = Script::new();
+    assert_eq!(script.ddl(number_by(1)), "ok");
+    script.propose(Maintenance::ReserveValues { table: T, sequence: SequenceId(1), count: 10 }).unwrap();
+    let mut join = || script.propose(Maintenance::JoinSequences).unwrap().len();
+    assert_eq!([join(), join()], [1, 0]);
+    assert!(script.propose(Maintenance::ReserveValues { table: T, sequence: SequenceId(1), count: 1 }).is_err());
+
+    let (&id, counter) = script.follower.counters.by_id.iter().next().unwrap();
+    let run = counter.run;
+    let mut reserve = |run, floor| {
+        let edits =
+            script.propose(Maintenance::ReserveCounter(crate::CounterValues { id, run, floor, count: 5 })).ok()?;
+        let [Edit::Counter(silt_core::catalog::CounterEdit::Reserve { first, .. })] = edits[..] else { return None };
+        Some(first)
+    };
+    let firsts = [reserve(run, 1), reserve(run, 1), reserve(run, 100), reserve(run + 1, 1), reserve(run, 1)];
+    assert_eq!(firsts, [Some(11), Some(16), Some(100), None, Some(105)]);
+
+    let counters_after_a_checkpoint = |script: &mut Script| {
+        script.propose(Maintenance::BeginCheckpoint).unwrap();
+        let lsn = script.state.lsn();
+        let publisher = silt_core::object::Publisher::Checkpoint { lsn };
+        let manifest = silt_core::ObjectName::new(script.follower.epoch, publisher, 0, 0, "manifest");
+        script.propose(Maintenance::FinishCheckpoint(silt_core::catalog::Checkpoint { lsn, manifest })).unwrap();
+        script.follower.counters.by_id.len()
+    };
+    script.propose(Maintenance::History(crate::HistoryCommand::Review { retention_ms: 0 })).unwrap();
+    assert_eq!(counters_after_a_checkpoint(&mut script), 1);
+    assert_eq!(script.ddl(Ddl::DropTable { name: "t".into(), if_exists: false, cascade: false }), "ok");
+    counters_after_a_checkpoint(&mut script);
+    assert_eq!(counters_after_a_checkpoint(&mut script), 0);
 }
 
 #[test]

@@ -244,6 +244,7 @@ pub fn keys(records: &[Record]) -> Vec<u64> {
             Step::Stage { id, batch } => staged.push((id, batch)),
             Step::CommitStaged { id, .. } => written.extend(staged.iter().filter(|it| it.0 == id).map(|it| it.1)),
             Step::Edit(_) | Step::AbortStaged { .. } => {}
+            Step::WriteColumns(_) => unreachable!("these readers ask for rows"),
         }
     }
     let changes = written.into_iter().flat_map(Batch::iter);

@@ -374,7 +374,8 @@ async fn a_lock_lasts_as_long_as_was_asked_but_only_while_its_holder_lives() {
 /// The entry is too large for the tail in memory, so the leader must read it from its slow disk before it can apply it.
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_has_what_a_follower_has_shown_although_the_leader_has_yet_to_apply_it() {
-    let mut cluster = Cluster::blank(1, LogSettings { tail_bytes: 1, ..tiny() });
+    // It must go on leading, in spite of that disk.
+    let mut cluster = Cluster::blank(1, LogSettings { tail_bytes: 1, max_disk_lag: secs(60), ..tiny() });
     let slow = Arc::new(AtomicUsize::new(usize::MAX));
     for index in 0..3 {
         let slow = slow.clone();

@@ -15,6 +15,9 @@ const BASELINE_BYTES: u64 = 256 * MIB;
 const BYTES_PER_CORE: u64 = 128 * MIB;
 /// With this much beyond the baseline, a delta node's caches and buffers have their defaults. They shrink in proportion below it.
 const FULL_DELTA_NODE_BYTES: u64 = 12 * GIB;
+/// Half of what a delta node has beyond this goes to finding keys in files, which grows with its tables and not with its delta.
+const LARGE_DELTA_NODE_BYTES: u64 = 16 * GIB;
+const MAX_OPEN_INDEXES: u64 = 1 << 15;
 
 impl MemoryLimit {
     /// How many cores a node uses.
@@ -48,9 +51,16 @@ impl MemoryLimit {
         engine.parse_bytes = sixty_fourths(12);
         engine.reuse_bytes = sixty_fourths(2);
         engine.rollup_bytes = sixty_fourths(16);
+        engine.max_rollup_shard_bytes = engine.max_rollup_shard_bytes.max(sixty_fourths(2));
         engine.layout_bytes = sixty_fourths(2);
+        engine.bloom_bytes = sixty_fourths(1);
         engine.plan_bytes = sixty_fourths(4);
         engine.threads = self.cores();
+        engine.warming.store_lanes = engine.warming.store_lanes.max(self.cores());
+        engine.warming.peer_lanes = engine.warming.peer_lanes.max(self.cores() / 4);
+        // Fetching and writing this much takes a few hundredths of a core: journal/a-billion-orders-again.md.
+        let affordable = 4 * MIB * self.cores() as u64;
+        engine.warming.max_copied_bytes_per_second = engine.warming.max_copied_bytes_per_second.min(affordable);
 
         txn.buffer_bytes = sixty_fourths(4);
         txn.working_bytes = sixty_fourths(12);
@@ -78,6 +88,12 @@ impl MemoryLimit {
             *budget = *budget * (usable_bytes.min(FULL_DELTA_NODE_BYTES) / MIB) / (FULL_DELTA_NODE_BYTES / MIB);
             left_bytes -= *budget;
         }
+        let eighth_bytes = self.bytes().saturating_sub(LARGE_DELTA_NODE_BYTES) / 8;
+        delta.index_cache_bytes += 3 * eighth_bytes;
+        delta.dead_set_bytes += eighth_bytes;
+        left_bytes -= 4 * eighth_bytes;
+        let open_indexes = (silt_host::disk::max_open_files() / 4).min(MAX_OPEN_INDEXES);
+        delta.max_open_indexes = delta.max_open_indexes.max(open_indexes as usize);
         // A checkpoint holds up to ten packs at once.
         delta.pack_bytes = delta.pack_bytes.min(usable_bytes / 192);
         delta.job_memory_bytes = delta.job_memory_bytes.min(usable_bytes / 4);
@@ -120,5 +136,14 @@ mod tests {
         assert_eq!([1, 3, 64].map(chunk_mib), [128, 469, 2048]);
         let unspillable_mib = |gib| divided(Role::Delta, gib, None).delta.unspillable_bytes / MIB;
         assert_eq!([1, 16].map(unspillable_mib), [248, 7168]);
+    }
+
+    #[test]
+    fn a_large_delta_node_keeps_more_of_its_key_indexes_in_memory() {
+        let mib = |gib| {
+            let delta = divided(Role::Delta, gib, None).delta;
+            (delta.index_cache_bytes / MIB, delta.dead_set_bytes / MIB)
+        };
+        assert_eq!([16, 32].map(mib), [(1024, 256), (7168, 2304)]);
     }
 }

@@ -11,13 +11,13 @@ use arrow::datatypes::{DataType, Schema as ArrowSchema};
 use bytes::Bytes;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
-use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData};
 use serde::{Deserialize, Serialize};
 use silt_core::error::contain_panics;
 use silt_core::{ColumnId, ColumnType, Error, Result};
 
+use super::codec::PageCodec;
 use crate::index::DIRECTORY;
 use crate::{BLOCK_ROWS, Vector};
 
@@ -30,7 +30,8 @@ pub struct PageDirectory {
 pub struct ColumnPages {
     pub(super) id: ColumnId,
     pub(super) ty: ColumnType,
-    pub(super) is_compressed: bool,
+    #[serde(deserialize_with = "PageCodec::of_any_version")]
+    pub(super) codec: PageCodec,
     /// Whether it has few enough distinct strings to be read straight into a dictionary.
     pub(super) is_dictionary: bool,
     /// Where its first page starts in the file. The others follow with no gaps.
@@ -46,7 +47,8 @@ pub struct ColumnPages {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct StoredLeaf {
     pub size_bytes: u32,
-    pub is_compressed: bool,
+    #[serde(deserialize_with = "PageCodec::of_any_version")]
+    pub codec: PageCodec,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -150,14 +152,13 @@ impl ColumnPages {
     ) -> Result<ArrowReaderMetadata, ParquetError> {
         let schema_of = |text: &DataType| ArrowSchema::new(vec![super::field_of("column", self.ty, text)]);
         let stored = Arc::new(ArrowSchemaConverter::new().convert(&schema_of(&DataType::Utf8View))?);
-        let whole =
-            [StoredLeaf { size_bytes: (dictionary_bytes + page_bytes) as u32, is_compressed: self.is_compressed }];
+        let whole = [StoredLeaf { size_bytes: (dictionary_bytes + page_bytes) as u32, codec: self.codec }];
         let (mut start, mut chunks) = (0, Vec::new());
         for (leaf, column) in
             if self.leaves.is_empty() { &whole[..] } else { &self.leaves }.iter().zip(stored.columns())
         {
             let chunk = ColumnChunkMetaData::builder(column.clone())
-                .set_compression(if leaf.is_compressed { Compression::LZ4_RAW } else { Compression::UNCOMPRESSED })
+                .set_compression(leaf.codec.in_parquet())
                 .set_num_values(rows.into())
                 .set_total_compressed_size(leaf.size_bytes.into())
                 .set_dictionary_page_offset(self.dictionary.as_ref().map(|_| start))

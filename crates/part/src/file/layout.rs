@@ -7,8 +7,9 @@ use arrow::datatypes::{DataType, Schema as ArrowSchema};
 use bytes::{Buf, Bytes};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::basic::Encoding;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::{ChunkReader, Length};
 use silt_core::error::contain_panics;
 use silt_core::{Class, ColumnId, ColumnType, Error, Result, Value};
@@ -85,11 +86,16 @@ impl FileLayout {
         self.stored(block, column).map(|(_, stored)| stored.bytes.clone())
     }
 
-    /// How large those bytes are once they are decompressed, by the footer's account.
+    /// How large those bytes are once they are decompressed, by the footer's account, with four for the length of each text.
     pub fn uncompressed_bytes(&self, block: u32, column: ColumnId) -> Option<u64> {
         let chunks = self.plain.metadata().row_groups().get(block as usize)?.columns();
         let chunks = chunks.get(self.leaves(self.index_of(column)?))?;
-        Some(chunks.iter().map(|chunk| chunk.uncompressed_size().clamp(0, u32::MAX.into()) as u64).sum())
+        let size_bytes = |chunk: &ColumnChunkMetaData| {
+            let has_packed_lengths = chunk.encodings().any(|it| it == Encoding::DELTA_LENGTH_BYTE_ARRAY);
+            let length_bytes = if has_packed_lengths { 4 * u64::from(self.block_rows(block)) } else { 0 };
+            chunk.uncompressed_size().clamp(0, u32::MAX.into()) as u64 + length_bytes
+        };
+        Some(chunks.iter().map(size_bytes).sum())
     }
 
     /// In the type that the column was written as.
@@ -159,7 +165,12 @@ impl FileLayout {
         self.first_leaves[index]..self.first_leaves[index + 1]
     }
 
-    fn index_of(&self, column: ColumnId) -> Option<usize> {
+    pub fn column_count(&self) -> usize {
+        self.contents.columns.len()
+    }
+
+    /// A column's place among those that the file has.
+    pub fn index_of(&self, column: ColumnId) -> Option<usize> {
         self.contents.columns.iter().position(|&(id, _)| id == column)
     }
 

@@ -7,6 +7,7 @@
 //! Scans start from the footer ([`layout`]). Look-ups read single pages, and start from a [`directory`] instead.
 
 mod arrays;
+mod codec;
 mod directory;
 mod layout;
 mod numerics;

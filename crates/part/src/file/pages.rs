@@ -4,7 +4,7 @@
 //! has, and that was most of a fold's work. So only the rarer types go through it. Its reader checks all of them.
 
 use bytes::Bytes;
-use parquet::basic::{Compression, Encoding, Type};
+use parquet::basic::{Encoding, Type};
 use parquet::column::page::{CompressedPage, Page, PageWriter};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::data_type::ByteArray;
@@ -15,15 +15,17 @@ use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 use silt_core::{Class, Value};
 
+use super::codec::{PageCodec, ZSTD_VERSION};
 use super::{PAGE_ROWS, packing};
 use crate::vector::{Code, Codes, Strings, Values};
 use crate::{Bounds, Vector, with_codes};
 
 /// A page of text is compressed while it is still in the processor's cache.
 const TEXT_PAGE_BYTES: usize = 128 << 10;
-/// A column is compressed only if its first so many bytes shrink by an eighth. Random text, such as a digest, is the
-/// slowest of all to compress.
+/// A column is compressed only if its first so many bytes shrink by an eighth.
 const TRIAL_BYTES: usize = 64 << 10;
+/// Less text than this is not worth the tables that Zstandard stores, and that each reader must build.
+const MIN_ZSTD_BYTES: usize = 32 << 10;
 
 /// One column of a block.
 pub struct Pages {
@@ -39,13 +41,13 @@ pub struct PageSize {
 }
 
 /// `None` if the column is not of a type that is written here.
-pub fn encode(vector: &Vector, bounds: &Bounds, column: ColumnDescPtr) -> Option<Result<Pages>> {
+pub fn encode(vector: &Vector, bounds: &Bounds, column: ColumnDescPtr, version: u16) -> Option<Result<Pages>> {
     Some(match (vector.values(), column.physical_type()) {
         // The vector has whole arrays, and the column has their items.
         _ if column.max_rep_level() > 0 => return None,
         (Values::Ints { min, offsets, .. }, ty @ (Type::INT32 | Type::INT64)) if vector.class() == Class::Int => {
             let ints = not_null(vector, offsets, |offset| min.wrapping_add_unsigned(offset));
-            write(int_pages(vector, &ints, ty), vector, bounds, column)
+            write(int_pages(vector, &ints, ty), PageCodec::Lz4, vector, bounds, column)
         }
         (Values::Dictionary { words, codes }, Type::BYTE_ARRAY) => {
             let mut buf = Vec::new();
@@ -54,9 +56,16 @@ pub fn encode(vector: &Vector, bounds: &Bounds, column: ColumnDescPtr) -> Option
             let dictionary = Page::DictionaryPage { buf, num_values, encoding: Encoding::PLAIN, is_sorted: false };
             let put = |out: &mut _| packing::put_codes(not_null(vector, codes, |code| code), words.len(), out);
             let codes = data_page(vector, 0..vector.len(), Encoding::RLE_DICTIONARY, &put);
-            write([dictionary, codes].into_iter(), vector, bounds, column)
+            write([dictionary, codes].into_iter(), PageCodec::Lz4, vector, bounds, column)
         }
-        (Values::Strings(strings), Type::BYTE_ARRAY) => write(text_pages(vector, strings), vector, bounds, column),
+        (Values::Strings(strings), Type::BYTE_ARRAY) => {
+            let (encoding, codec) = if version >= ZSTD_VERSION && vector.size_bytes() >= MIN_ZSTD_BYTES {
+                (Encoding::DELTA_LENGTH_BYTE_ARRAY, PageCodec::Zstd)
+            } else {
+                (Encoding::PLAIN, PageCodec::Lz4)
+            };
+            write(text_pages(vector, strings, encoding), codec, vector, bounds, column)
+        }
         _ => return None,
     })
 }
@@ -75,19 +84,20 @@ fn int_pages(vector: &Vector, mut ints: &[i64], ty: Type) -> impl Iterator<Item 
         let nulls = vector.nulls().map_or(0, |nulls| nulls.slice(start, rows.len()).null_count());
         let own = ints.split_off(..rows.len() - nulls).expect("each row is null or has a value");
         data_page(vector, rows, Encoding::DELTA_BINARY_PACKED, &|out| match ty {
-            Type::INT32 => packing::put_deltas(own, |a, b| (a as i32).wrapping_sub(b as i32).into(), out),
+            Type::INT32 => packing::put_deltas(own, subtract_in_32_bits, out),
             _ => packing::put_deltas(own, i64::wrapping_sub, out),
         })
     })
 }
 
-fn text_pages(vector: &Vector, strings: &Strings) -> impl Iterator<Item = Page> {
+fn text_pages(vector: &Vector, strings: &Strings, encoding: Encoding) -> impl Iterator<Item = Page> {
     let rows_each = (vector.len() * TEXT_PAGE_BYTES / vector.size_bytes()).max(1);
     (0..vector.len()).step_by(rows_each).map(move |start| {
         let rows = start..(start + rows_each).min(vector.len());
-        data_page(vector, rows.clone(), Encoding::PLAIN, &|out| {
+        data_page(vector, rows.clone(), encoding, &|out| {
             out.reserve(vector.size_bytes().min(TEXT_PAGE_BYTES) * 9 / 8);
-            put_strings(rows.clone().filter(|&row| !vector.is_null(row)).map(|row| strings.get(row)), out);
+            let strings = rows.clone().filter(|&row| !vector.is_null(row)).map(|row| strings.get(row));
+            if encoding == Encoding::PLAIN { put_strings(strings, out) } else { put_lengths_first(strings, out) }
         })
     })
 }
@@ -97,6 +107,16 @@ fn put_strings<'a>(strings: impl Iterator<Item = &'a [u8]>, out: &mut Vec<u8>) {
         out.extend_from_slice(&(string.len() as u32).to_le_bytes());
         out.extend_from_slice(string);
     }
+}
+
+/// With no lengths among them, the bytes of such text as digests have fewer values to code.
+fn put_lengths_first<'a>(strings: impl Iterator<Item = &'a [u8]> + Clone, out: &mut Vec<u8>) {
+    packing::put_deltas(&Vec::from_iter(strings.clone().map(|string| string.len() as i64)), subtract_in_32_bits, out);
+    strings.for_each(|string| out.extend_from_slice(string));
+}
+
+fn subtract_in_32_bits(a: i64, b: i64) -> i64 {
+    (a as i32).wrapping_sub(b as i32).into()
 }
 
 fn data_page(vector: &Vector, rows: std::ops::Range<usize>, encoding: Encoding, put: &dyn Fn(&mut Vec<u8>)) -> Page {
@@ -117,6 +137,7 @@ fn data_page(vector: &Vector, rows: std::ops::Range<usize>, encoding: Encoding, 
 /// Writes the pages as one column chunk. Compression is tried on the first pages, and used for all of them or none.
 fn write(
     mut pages: impl Iterator<Item = Page>,
+    codec: PageCodec,
     vector: &Vector,
     bounds: &Bounds,
     column: ColumnDescPtr,
@@ -125,14 +146,14 @@ fn write(
     while plain_bytes < TRIAL_BYTES
         && let Some(page) = pages.next()
     {
-        let shrunk = compress(&page)?;
+        let shrunk = compress(&page, codec)?;
         plain_bytes += page.buffer().len();
         shrunk_bytes += shrunk.data().len();
         tried.push((page, shrunk));
     }
     let should_compress = shrunk_bytes <= plain_bytes - plain_bytes / 8;
     let tried = tried.into_iter().map(|(page, shrunk)| Ok(if should_compress { shrunk } else { uncompressed(page) }));
-    let rest = pages.map(|page| if should_compress { compress(&page) } else { Ok(uncompressed(page)) });
+    let rest = pages.map(|page| if should_compress { compress(&page, codec) } else { Ok(uncompressed(page)) });
 
     let mut sink = TrackedWrite::new(Vec::with_capacity(vector.size_bytes() + vector.size_bytes() / 8));
     let mut writer = SerializedPageWriter::new(&mut sink);
@@ -154,7 +175,7 @@ fn write(
     let bytes = Bytes::from(sink.into_inner()?);
     let metadata = ColumnChunkMetaData::builder(column.clone())
         .set_encodings(encodings)
-        .set_compression(if should_compress { Compression::LZ4_RAW } else { Compression::UNCOMPRESSED })
+        .set_compression(if should_compress { codec } else { PageCodec::None }.in_parquet())
         .set_num_values(vector.len() as i64)
         .set_total_compressed_size(bytes.len() as i64)
         .set_total_uncompressed_size(uncompressed_bytes as i64)
@@ -178,10 +199,10 @@ fn uncompressed(page: Page) -> CompressedPage {
     CompressedPage::new(page, size_bytes)
 }
 
-fn compress(page: &Page) -> Result<CompressedPage> {
+fn compress(page: &Page, codec: PageCodec) -> Result<CompressedPage> {
     let mut shrunk = page.clone();
     let (Page::DataPage { buf, .. } | Page::DataPageV2 { buf, .. } | Page::DictionaryPage { buf, .. }) = &mut shrunk;
-    *buf = lz4::block::compress(buf, None, false)?.into();
+    *buf = codec.compress(buf)?.into();
     Ok(CompressedPage::new(shrunk, page.buffer().len()))
 }
 

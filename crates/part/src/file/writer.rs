@@ -17,8 +17,10 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::SchemaDescriptor;
 use silt_core::catalog::ColumnStats;
+use silt_core::version::DATA_VERSION;
 use silt_core::{ColumnType, Error, Result, Schema};
 
+use super::codec::PageCodec;
 use super::directory::{ColumnPages, PageDirectory, StoredLeaf, StoredPage};
 use super::pages::{self, PageSize, Pages};
 use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents, arrays, field_of, leaves_of, numerics};
@@ -44,6 +46,7 @@ pub struct BlockEncoder {
     schema: SchemaRef,
     stored: SchemaDescriptor,
     types: Arc<[ColumnType]>,
+    version: u16,
 }
 
 pub struct EncodedBlock {
@@ -81,7 +84,8 @@ impl FileWriter {
             .map_err(Error::internal)?;
         let types = schema.columns.iter().map(|column| column.ty).collect();
         let stored = parquet.schema_descr().clone();
-        let encoder = BlockEncoder { columns: Arc::new(columns), schema: arrow_schema, stored, types };
+        let encoder =
+            BlockEncoder { columns: Arc::new(columns), schema: arrow_schema, stored, types, version: DATA_VERSION };
         let columns = schema.columns.iter().map(|column| (column.id, column.ty)).collect();
         Ok(Self {
             parquet,
@@ -140,14 +144,14 @@ impl FileWriter {
             vectors.push(StoredVector { bytes: start..start + len, checksum, bounds, is_dictionary });
             let leaf = |chunk: &ColumnChunkMetaData| StoredLeaf {
                 size_bytes: chunk.byte_range().1 as u32,
-                is_compressed: chunk.compression() != Compression::UNCOMPRESSED,
+                codec: PageCodec::of(chunk.compression()),
             };
             let whole = [PageSize { rows: block.rows, size_bytes: len as u32 }];
             let (sizes, leaves) =
                 if own.len() == 1 { (&sizes[0][..], Vec::new()) } else { (&whole[..], own.iter().map(leaf).collect()) };
             let (dictionary, pages) = stored_pages(written, sizes);
-            let is_compressed = leaf(&own[0]).is_compressed;
-            columns.push(ColumnPages { id, ty, is_compressed, is_dictionary, start, dictionary, pages, leaves });
+            let codec = leaf(&own[0]).codec;
+            columns.push(ColumnPages { id, ty, codec, is_dictionary, start, dictionary, pages, leaves });
         }
         self.contents.blocks.push(vectors);
         self.rows += block.rows;
@@ -181,6 +185,12 @@ impl FileWriter {
 }
 
 impl BlockEncoder {
+    /// An encoder that gives the bytes which this data version wrote, for making a lost file again.
+    #[must_use]
+    pub fn as_of(self, version: u16) -> Self {
+        Self { version, ..self }
+    }
+
     pub fn encode(&self, vectors: &[Vector]) -> Result<EncodedBlock> {
         let rows = vectors[0].len();
         assert!(rows > 0 && rows <= BLOCK_ROWS as usize, "a block of {rows} rows");
@@ -192,7 +202,12 @@ impl BlockEncoder {
             let leaves = leaves.map(|(leaf, leaf_type, (index, writer))| {
                 let own_bounds = (leaf_type != ty).then(|| leaf.bounds());
                 leaf.check_text(leaf_type)?;
-                match pages::encode(&leaf, own_bounds.as_ref().unwrap_or(&bounds), self.stored.column(index)) {
+                match pages::encode(
+                    &leaf,
+                    own_bounds.as_ref().unwrap_or(&bounds),
+                    self.stored.column(index),
+                    self.version,
+                ) {
                     Some(pages) => pages.map(EncodedLeaf::Ours).map_err(Error::internal),
                     None => encode_by_library(&leaf, leaf_type, field, writer),
                 }

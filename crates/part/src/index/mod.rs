@@ -24,7 +24,7 @@ use silt_core::envelope::Format;
 use silt_core::{Position, UnixMillis};
 
 pub use self::page::head;
-pub use self::reader::{IndexCursor, IndexReader, Key, Source};
+pub use self::reader::{IndexCursor, IndexReader, Key, Source, TreeLevel};
 pub use self::resident::PageBudget;
 pub use self::writer::IndexWriter;
 

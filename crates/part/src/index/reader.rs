@@ -13,11 +13,19 @@ use crate::prefetch;
 
 /// How many keys descend the tree together (group prefetching). What is prefetched for them fits in the L1 cache.
 const KEYS_PER_GROUP: usize = 128;
+const MIN_ANNOUNCED_KEYS: usize = 4;
 
 /// The bytes of one index.
 pub trait Source: Send + Sync {
     /// The range is within the index.
     fn read(&self, bytes: Range<u64>) -> Result<Bytes>;
+
+    /// Whether reads are likely to wait for a device. Those of a batch are then [announced](Self::will_read) first.
+    fn is_cold(&self) -> bool {
+        false
+    }
+
+    fn will_read(&self, _bytes: Range<u64>) {}
 
     /// Called when a page that a probe needed could not be read.
     fn note_damage(&self) {}
@@ -55,13 +63,51 @@ impl IndexReader {
 
     /// Adds to `found` the place in `keys` of each one that the index has, in no particular order.
     pub fn get_all(&self, keys: &[Key<'_>], found: &mut Vec<(usize, Entry)>) -> Result<()> {
+        self.get_some(keys, 0, found, &mut Vec::new()).map(drop)
+    }
+
+    /// The same, for a caller that has another way to rule keys out. While memory is scarce, a root or a branch is read only if
+    /// `keys_per_read` keys in a row need it, and otherwise their places are added to `unanswered`. Returns how many were read.
+    pub fn get_some(
+        &self,
+        keys: &[Key<'_>],
+        keys_per_read: usize,
+        found: &mut Vec<(usize, Entry)>,
+        unanswered: &mut Vec<usize>,
+    ) -> Result<usize> {
+        let keys_per_read = if keys_per_read > 0 && self.budget.is_half_full() { keys_per_read } else { 0 };
         let top = self.top.read().unwrap_or_else(PoisonError::into_inner);
-        let root = match top.get(0) {
-            Some(root) => Ok(root),
-            None => top.keep(0, self.noting_damage(self.read_root())?, true, &self.budget),
+        let (root, root_reads) = match top.get(0) {
+            Some(root) => (Ok(root), 0),
+            None if keys.len() < keys_per_read => {
+                unanswered.extend(0..keys.len());
+                return Ok(0);
+            }
+            None => (top.keep(0, self.noting_damage(self.read_root())?, true, &self.budget), 1),
         };
         let root = root.as_ref().map_or_else(|page| VisitedPage { page, children: None }, |&root| root.into());
-        ProbeBatch { index: self, root, uncached: [None, None] }.get_all(keys, found)
+        let mut batch = ProbeBatch { index: self, root, uncached: [None, None] };
+        Ok(root_reads + batch.get_some(keys, keys_per_read, found, unanswered)?)
+    }
+
+    pub fn is_cold(&self) -> bool {
+        self.source.is_cold()
+    }
+
+    /// Announces the reads of one level that looking these keys up will need, and makes those of the levels above. A caller with
+    /// many indexes takes all of them down one level at a time. Any error is left to the look-up.
+    pub fn will_get(&self, keys: &[Key<'_>], level: TreeLevel) {
+        let top = self.top.read().unwrap_or_else(PoisonError::into_inner);
+        let root = match top.peek(0) {
+            Some(root) => Ok(root),
+            None if level == TreeLevel::Root => return self.source.will_read(self.root.clone()),
+            None => match self.read_root() {
+                Ok(page) => top.keep(0, page, true, &self.budget),
+                Err(_) => return,
+            },
+        };
+        let root = root.as_ref().map_or_else(|page| VisitedPage { page, children: None }, |&root| root.into());
+        ProbeBatch { index: self, root, uncached: [None, None] }.will_get(keys.iter(), level);
     }
 
     /// Drops the pages that have not been used lately. It leaves alone an index that is being probed just now.
@@ -133,9 +179,13 @@ impl IndexReader {
     }
 
     fn read_child(&self, parent: &Page, index: usize) -> Result<Page> {
+        Page::decode(self.source.read(self.bytes_of_child(parent, index)?)?)
+    }
+
+    fn bytes_of_child(&self, parent: &Page, index: usize) -> Result<Range<u64>> {
         let start = parent.value(OFFSET, index) as u64;
         let end = start.checked_add(parent.value(SIZE, index) as u64).filter(|&end| end <= self.size_bytes);
-        Page::decode(self.source.read(start..end.ok_or_else(|| Error::corrupt("a key index points past its end"))?)?)
+        Ok(start..end.ok_or_else(|| Error::corrupt("a key index points past its end"))?)
     }
 
     /// The child of `parent` that would hold `key`.
@@ -211,7 +261,8 @@ impl IndexCursor<'_> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum TreeLevel {
+pub enum TreeLevel {
+    Root,
     Branch,
     Leaf,
 }
@@ -274,16 +325,36 @@ struct ProbeBatch<'a> {
 impl ProbeBatch<'_> {
     /// The keys of a group descend one level at a time, so that their cache misses overlap. A key that meets a page
     /// which is not in memory is looked up alone afterwards.
-    fn get_all(&mut self, keys: &[Key<'_>], found: &mut Vec<(usize, Entry)>) -> Result<()> {
+    fn get_some(
+        &mut self,
+        keys: &[Key<'_>],
+        keys_per_read: usize,
+        found: &mut Vec<(usize, Entry)>,
+        unanswered: &mut Vec<usize>,
+    ) -> Result<usize> {
         let mut stragglers = Vec::new();
         for (start, keys) in (0..).step_by(KEYS_PER_GROUP).zip(keys.chunks(KEYS_PER_GROUP)) {
             self.get_resident(keys, |at| stragglers.push(start + at), |at, entry| found.push((start + at, entry)));
         }
         stragglers.sort_unstable();
-        for at in stragglers {
+        let with_branch = |at: usize| Some((self.root.child_for(&keys[at])?, at));
+        let (stragglers, mut reads) = (Vec::from_iter(stragglers.into_iter().filter_map(with_branch)), 0);
+        let mut wanted = Vec::with_capacity(stragglers.len());
+        for same_branch in stragglers.chunk_by(|a, b| a.0 == b.0) {
+            let needs_read = self.root.children.and_then(|branches| branches.peek(same_branch[0].0)).is_none();
+            let is_wanted = !needs_read || same_branch.len() >= keys_per_read;
+            reads += usize::from(needs_read && is_wanted);
+            if is_wanted { &mut wanted } else { &mut *unanswered }.extend(same_branch.iter().map(|&(_, at)| at));
+        }
+        if wanted.len() >= MIN_ANNOUNCED_KEYS && self.index.is_cold() {
+            for level in [TreeLevel::Branch, TreeLevel::Leaf] {
+                self.will_get(wanted.iter().map(|&at| &keys[at]), level);
+            }
+        }
+        for at in wanted {
             found.extend(self.get(&keys[at])?.map(|entry| (at, entry)));
         }
-        Ok(())
+        Ok(reads)
     }
 
     #[inline]
@@ -341,6 +412,28 @@ impl ProbeBatch<'_> {
         for (at, leaf, near) in at_leaves {
             if let Ok(index) = leaf.page.search_near(keys[at].bytes, near) {
                 found(at, entry(&leaf.page, index));
+            }
+        }
+    }
+
+    fn will_get<'k>(&mut self, keys: impl Iterator<Item = &'k Key<'k>>, level: TreeLevel) {
+        let mut last = 0..0;
+        for key in keys {
+            let parent = match level {
+                TreeLevel::Root => return,
+                TreeLevel::Branch => self.root,
+                TreeLevel::Leaf => match self.index.descend(self.root, key, TreeLevel::Branch, &mut self.uncached[0]) {
+                    Ok(Some(branch)) if branch.page.filter_block(key.hash).may_contain(key.hash) => branch,
+                    _ => continue,
+                },
+            };
+            let is_absent = |&index: &usize| parent.children.and_then(|children| children.peek(index)).is_none();
+            if let Some(index) = parent.child_for(key).filter(is_absent)
+                && let Ok(bytes) = self.index.bytes_of_child(parent.page, index)
+                && bytes != last
+            {
+                self.index.source.will_read(bytes.clone());
+                last = bytes;
             }
         }
     }

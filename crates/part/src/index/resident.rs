@@ -35,6 +35,10 @@ impl PageBudget {
         self.used_bytes() > self.limit_bytes - self.limit_bytes / 8
     }
 
+    pub(super) fn is_half_full(&self) -> bool {
+        self.used_bytes() >= self.limit_bytes / 2
+    }
+
     fn reserve(self: &Arc<Self>, bytes: u64) -> Option<PageReservation> {
         let grow = |used: u64| used.checked_add(bytes).filter(|&used| used <= self.limit_bytes);
         self.used_bytes

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
+use silt_core::row_columns::RowColumn;
 use silt_core::{Class, Datum, Result, Value, row};
 
 use super::short_words::ShortWords;
@@ -167,6 +168,39 @@ impl VectorBuilder {
             }
         }
         Ok(text_bytes)
+    }
+
+    /// Takes these rows of a column of its class. Returns how many bytes of text that was.
+    pub fn push_picked(&mut self, column: &RowColumn, rows: &[u32]) -> usize {
+        let mut text_bytes = 0;
+        match (&mut self.values, column.as_ints()) {
+            (Plain::Ints { ints, min, max }, Some(packed)) => {
+                let mut bounds = (*min, *max);
+                ints.extend(rows.iter().map(|&row| {
+                    let int = packed.get(row as usize);
+                    bounds = (int.min(bounds.0), int.max(bounds.1));
+                    int
+                }));
+                (*min, *max) = bounds;
+            }
+            (Plain::Words(_) | Plain::Strings { .. }, _) => {
+                for &row in rows {
+                    let Some((bytes, len)) = column.text_with_rest(row) else {
+                        self.push_null();
+                        continue;
+                    };
+                    self.push_bytes(bytes, len);
+                    text_bytes += len;
+                }
+            }
+            _ => {
+                for datum in rows.iter().map(|&row| column.get(row)) {
+                    text_bytes += datum.length_bytes();
+                    self.push(datum);
+                }
+            }
+        }
+        text_bytes
     }
 
     #[inline(always)]

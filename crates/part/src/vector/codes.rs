@@ -88,7 +88,13 @@ impl Codes {
     }
 
     pub(super) fn highest(&self) -> u64 {
-        with_codes!(self, codes => codes.iter().copied().max().map_or(0, Code::wide))
+        fn highest<C: Code>(codes: &[C]) -> u64 {
+            crate::widest(
+                #[inline(always)]
+                || codes.iter().copied().fold(C::narrow(0), C::max).wide(),
+            )
+        }
+        with_codes!(self, codes => highest(codes))
     }
 
     pub(super) fn as_bytes(&self) -> &[u8] {

@@ -17,16 +17,20 @@ mod builder;
 mod codes;
 pub mod composite;
 mod concat;
+mod in_place;
 mod interleave;
 mod numerics;
 mod patch;
 mod picked;
+mod room;
 mod scatter;
 mod short_words;
+mod sketch;
 mod strings;
+mod subset;
 pub(crate) mod wire;
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use silt_core::{Class, Column, ColumnType, Datum};
@@ -37,9 +41,16 @@ pub use self::builder::VectorBuilder;
 pub use self::codes::{Code, Codes};
 pub(crate) use self::numerics::Unaligned;
 pub use self::numerics::{Exceptions, Numerics};
+use self::room::CodeRoom;
 pub use self::scatter::Scattered;
+pub use self::sketch::{Clipped, Sketch, SketchedRange};
 pub use self::strings::Strings;
+pub use self::subset::{StepOffsets, Subset};
 use crate::with_codes;
+
+/// What a vector counts for beside its buffers. A file's pages of text are cut by [`Vector::size_bytes`], and a lost file must be
+/// remade byte for byte, so this may not follow the size of the type.
+const OWN_BYTES: usize = 224;
 
 /// Immutable, and cheap to clone.
 #[derive(Clone, Debug)]
@@ -49,6 +60,9 @@ pub struct Vector {
     nulls: Option<NullBuffer>,
     values: Values,
     is_sorted: OnceLock<bool>,
+    /// The memory that holds its codes, if it was made by [`Self::extended`].
+    room: Option<Arc<CodeRoom>>,
+    sketch: Option<Arc<Sketch>>,
 }
 
 #[derive(Clone, Debug)]
@@ -74,7 +88,8 @@ pub enum Values {
 
 impl Vector {
     fn new(class: Class, nulls: Option<NullBuffer>, values: Values) -> Self {
-        Self { class, nulls: nulls.filter(|nulls| nulls.null_count() > 0), values, is_sorted: OnceLock::new() }
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        Self { class, nulls, values, is_sorted: OnceLock::new(), room: None, sketch: None }
     }
 
     pub fn from_datums<'a>(class: Class, datums: impl IntoIterator<Item = Datum<'a>>) -> Self {
@@ -160,7 +175,19 @@ impl Vector {
             Values::Strings(strings) | Values::EncodedNumerics(strings) => strings.size_bytes(),
             Values::Numerics(numerics) => numerics.size_bytes(),
         };
-        size_of::<Self>() + values + self.nulls.as_ref().map_or(0, |nulls| nulls.buffer().len())
+        let spare =
+            self.room.as_ref().zip(self.codes()).map(|(room, codes)| room.size_bytes() - codes.as_bytes().len());
+        let beside = spare.unwrap_or(0) + self.sketch().map_or(0, Sketch::size_bytes);
+        OWN_BYTES + values + beside + self.nulls.as_ref().map_or(0, |nulls| nulls.buffer().len())
+    }
+
+    fn codes(&self) -> Option<&Codes> {
+        match &self.values {
+            Values::Ints { offsets: codes, .. }
+            | Values::Dictionary { codes, .. }
+            | Values::Numerics(Numerics { offsets: codes, .. }) => Some(codes),
+            Values::Floats(_) | Values::Decimals(_) | Values::Strings(_) | Values::EncodedNumerics(_) => None,
+        }
     }
 
     #[inline]

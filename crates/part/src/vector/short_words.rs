@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use arrow::buffer::NullBuffer;
 use silt_core::Class;
+use silt_core::row::{SHORT_WORD_BYTES, short_word};
 
 use super::{Codes, Values, Vector, strings};
 
-const LONGEST_BYTES: usize = 15;
 const MOST_WORDS: usize = 2048;
 /// So few of the slots are full that a word is nearly always in the first that it tries.
 const SLOTS_PER_WORD: usize = 8;
@@ -37,14 +37,10 @@ impl ShortWords {
     /// Adds the first `len` of `bytes`, unless that is too long a word, or one too many.
     #[inline(always)]
     pub fn push(&mut self, bytes: &[u8], len: usize) -> bool {
-        if len > LONGEST_BYTES {
+        if len > SHORT_WORD_BYTES {
             return false;
         }
-        let padded = match bytes.first_chunk() {
-            Some(&bytes) => u128::from_le_bytes(bytes) & ((1 << (8 * len)) - 1),
-            None => bytes[..len].iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)),
-        };
-        let word = padded | (len as u128) << (8 * LONGEST_BYTES);
+        let word = short_word(bytes, len);
         let code = self.find(word.to_le_bytes()).ok().or_else(|| self.add(word.to_le_bytes()));
         code.inspect(|&code| self.codes.push(code)).is_some()
     }
@@ -83,7 +79,7 @@ impl ShortWords {
     #[inline]
     pub fn get(&self, row: usize) -> &[u8] {
         let word = &self.words[usize::from(self.codes[row])];
-        &word[..word[LONGEST_BYTES].into()]
+        &word[..word[SHORT_WORD_BYTES].into()]
     }
 
     /// With only the words that these rows use.

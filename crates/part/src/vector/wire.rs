@@ -16,15 +16,15 @@ const _: () = assert!(cfg!(target_endian = "little"), "buffers are stored as the
 /// Followed by the validity bits, if any, and then the buffers of the values.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct VectorHeader {
-    class: Class,
-    rows: u32,
-    has_nulls: bool,
-    coding: Coding,
+    pub(super) class: Class,
+    pub(super) rows: u32,
+    pub(super) has_nulls: bool,
+    pub(super) coding: Coding,
 }
 
 /// The width of codes is not stored: it is the narrowest that holds the highest.
 #[derive(Serialize, Deserialize)]
-enum Coding {
+pub(super) enum Coding {
     Ints {
         min: i64,
         max: i64,
@@ -105,7 +105,7 @@ fn put_strings(strings: &Strings, out: &mut Vec<u8>) {
     out.extend_from_slice(&strings.data()[..strings.offsets()[strings.len()] as usize]);
 }
 
-fn parse(header: VectorHeader, mut input: &[u8]) -> Option<Vector> {
+pub(super) fn parse(header: VectorHeader, mut input: &[u8]) -> Option<Vector> {
     let (input, rows) = (&mut input, header.rows as usize);
     let nulls = match header.has_nulls {
         true => Some(NullBuffer::new(BooleanBuffer::new(take::<u8>(input, rows.div_ceil(8))?.into_inner(), 0, rows))),

@@ -50,11 +50,12 @@ impl Session {
                 printer.text(0, &mut text);
                 Some(Bytes::from(text))
             };
-            arguments.push(Parameter { bytes, ty: Some(ty), ..declared });
+            // A quoted literal or a bare null has no type of its own.
+            let ty = declared.ty.or((ty != PgType::TEXT).then_some(ty));
+            arguments.push(Parameter { bytes, ty, ..declared });
         }
         drop(rows);
         for (index, argument) in arguments.iter_mut().enumerate() {
-            // A quoted literal or a bare null takes the type of its place by itself.
             if let Some(given) = argument.ty.filter(|&ty| !is_string(ty) && prepared.parameter_type(index).is_none())
                 && let Some(wanted) = self.inferred_type(prepared, index).await?
             {
@@ -70,7 +71,9 @@ impl Session {
             let types = match Box::pin(self.infer(prepared)).await {
                 Ok((types, _)) => types,
                 // Some statements can be planned only with their values, which are then read as quoted literals are.
-                Err(Error { kind: ErrorKind::Invalid(state), .. }) if state != SqlState::CANCELLED => {
+                Err(Error { kind: ErrorKind::Invalid(state), .. })
+                    if ![SqlState::CANCELLED, SqlState::AMBIGUOUS_PARAMETER].contains(&state) =>
+                {
                     return Ok(Some(PgType::TEXT));
                 }
                 Err(error) => return Err(error),

@@ -47,7 +47,8 @@ impl Session {
         if self.chosen_checkpoint.as_ref().is_none_or(|chosen| chosen.text != text) {
             self.choose_checkpoint(&text).await?;
         }
-        let now = self.client.watch(self.server.engine.log().snapshot()).await?.catalog;
+        let today = self.client.watch(self.server.engine.reader().snapshot()).await?;
+        let now = Arc::clone(today.catalog());
         let chosen = self.chosen_checkpoint.as_ref().expect("it has just been chosen");
         if !now.history.checkpoints.contains_key(&chosen.checkpoint.lsn) {
             let message = format!("the snapshot that {AS_OF} chose for '{text}' has expired or been dropped");
@@ -59,6 +60,6 @@ impl Session {
         let then = self.client.watch(reading).await?;
         let mut past = Past::new(self.variables.query.role, &then.catalog, then.data_version, now);
         let snapshot = then.snapshot(catalog_to_query(&mut past, refit_view));
-        Ok(QueryScope { past: Some(Arc::new(past)), ..QueryScope::at(reader.kept(snapshot)) })
+        Ok(QueryScope { past: Some(Arc::new(past)), today: Some(today), ..QueryScope::at(reader.kept(snapshot)) })
     }
 }

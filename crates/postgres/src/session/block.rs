@@ -165,8 +165,9 @@ impl Session {
         let now_micros = Some(self.began_micros());
         let transaction_variables =
             TRANSACTION_VARIABLES.map(|name| (name, self.show(name).unwrap_or_default())).into();
+        let receipt = Some(Arc::clone(self.activity.receipt()));
         let mut settings =
-            QuerySettings { now_micros, transaction_variables, ..QuerySettings::clone(&self.variables.query) };
+            QuerySettings { now_micros, transaction_variables, receipt, ..QuerySettings::clone(&self.variables.query) };
         if self.variables.reads_the_past {
             // Rollups and cached results follow the present.
             settings.reuse_aggregates = silt_scan::fused::Reuse::Off;

@@ -323,6 +323,9 @@ impl Session {
         if matches!(tag, "COMMIT" | "ROLLBACK") && self.block.state == BlockState::Implicit {
             self.activity.close_ddl();
         }
+        for notice in self.activity.receipt().take_notices() {
+            self.client.replies.notice(&notice);
+        }
         for warning in self.activity.take_warnings() {
             self.client.replies.warning(SqlState::WARNING, &warning);
         }

@@ -113,7 +113,7 @@ impl Session {
                 self.change_variables(false, reset).map(|()| "RESET")?
             }
             Statement::Show(name) => {
-                if matches!(name.as_deref(), Some("folding" | ForeignKeys::SETTING)) {
+                if matches!(name.as_deref(), Some("folding" | "expiry" | ForeignKeys::SETTING)) {
                     // The answer is in the catalog, and taking a snapshot brings this node's copy of that up to date.
                     self.client.watch(Box::pin(self.server.engine.log().snapshot())).await?;
                 }
@@ -144,11 +144,14 @@ impl Session {
                 }
                 self.client.watch(Box::pin(self.server.transactions.checkpoint(role))).await.map(|()| "CHECKPOINT")?
             }
-            Statement::AlterSystem { folding, foreign_keys } => {
+            Statement::AlterSystem { folding, expiry, foreign_keys } => {
                 self.refuse_in_block("ALTER SYSTEM")?;
                 let role = self.confirmed_role().await?;
                 if let Some(is_on) = *folding {
                     Box::pin(self.server.transactions.set_folding(role, is_on)).await?;
+                }
+                if let Some(is_on) = *expiry {
+                    Box::pin(self.server.transactions.set_expiry(role, is_on)).await?;
                 }
                 if let Some(choice) = *foreign_keys {
                     Box::pin(self.server.transactions.set_foreign_keys(role, choice)).await?;

@@ -130,6 +130,7 @@ impl Session {
         let catalog = self.server.engine.log().latest().catalog;
         let value = match name {
             "folding" => if catalog.folding { "on" } else { "off" }.to_owned(),
+            "expiry" => catalog.expiry.name().to_owned(),
             ForeignKeys::SETTING => {
                 ForeignKeys::named(&self.show(name)?)?.unwrap_or(catalog.foreign_keys).name().to_owned()
             }

@@ -23,6 +23,8 @@ use super::variables::NO_ROLE;
 pub(super) struct LoginWatch {
     login: Login,
     attributes: Arc<SqlRole>,
+    /// The roles as they were last heard of, once the session has run a statement.
+    access: Option<Arc<Access>>,
     catalog: watch::Receiver<Arc<Catalog>>,
 }
 
@@ -30,7 +32,7 @@ impl LoginWatch {
     pub fn new(AcceptedLogin { login, attributes }: AcceptedLogin, mut catalog: watch::Receiver<Arc<Catalog>>) -> Self {
         // The role may have changed while its client was proving its password.
         catalog.mark_changed();
-        Self { login, attributes, catalog }
+        Self { login, attributes, access: None, catalog }
     }
 
     /// Fails if the session must end. Unless the catalog has changed, it costs one atomic load.
@@ -42,6 +44,7 @@ impl LoginWatch {
         let ended = |why: Error| Error::invalid(SqlState::INVALID_AUTHORIZATION, why);
         access.check_login(self.login, current_role).map_err(ended)?;
         self.attributes = Arc::clone(&access.roles[&self.login.role]);
+        self.access = Some(access);
         Ok(())
     }
 }
@@ -80,10 +83,16 @@ impl Session {
         self.variables.statement_timeout.into_iter().chain(self.time_limit()).min()
     }
 
-    /// The lesser of the role's limit and the node's. The session cannot raise it.
+    /// The least of the node's limit, the login's and that of the role that `SET ROLE` chose. The session cannot raise it.
     pub(super) fn time_limit(&self) -> Option<Duration> {
         let node_limit = Some(self.server.settings.max_statement_timeout).filter(|limit| *limit != Duration::ZERO);
-        self.login.attributes.max_statement_timeout.into_iter().chain(node_limit).min()
+        let chosen = self.login.access.as_ref().and_then(|access| access.roles.get(&self.role()));
+        chosen
+            .into_iter()
+            .chain([&self.login.attributes])
+            .flat_map(|it| it.max_statement_timeout)
+            .chain(node_limit)
+            .min()
     }
 
     /// `SET ROLE`. Without a name, it goes back to the role that logged in.
@@ -104,6 +113,7 @@ impl Session {
                     }
                 }
                 let role = assumable(&catalog.access, login.role, name)?;
+                self.login.access = Some(Arc::clone(&catalog.access));
                 (role, name, catalog.access.is_superuser(role))
             }
         };

@@ -56,6 +56,7 @@ pub(super) enum Statement {
     Checkpoint,
     AlterSystem {
         folding: Option<bool>,
+        expiry: Option<bool>,
         foreign_keys: Option<ForeignKeys>,
     },
     Prepare {
@@ -215,7 +216,7 @@ fn is_command(mut words: StatementWords<'_>) -> bool {
     if words.eat_any(&["role", "user", "group", "owned", "default privileges", "schema", "sequence", "source"]) {
         return true;
     }
-    if words.eat_any(&["snapshot", "unsaved tables"]) {
+    if words.eat_any(&["snapshot", "unsaved tables", "policy"]) {
         return true;
     }
     // A column may be called `owner`, as in `RENAME owner TO keeper`, so the words must come right after the name.
@@ -225,7 +226,8 @@ fn is_command(mut words: StatementWords<'_>) -> bool {
     words.eat_any(&["if exists", "if not exists"]);
     words.eat("only");
     while words.next().is_some() && words.eat(".") {}
-    words.eat_any(&["owner to", "rename to", "set schema", "clone"])
+    words.eat_any(&["owner to", "rename to", "set schema", "clone", "fill", "set (", "reset ("])
+        || words.eat_any(&["enable row", "disable row", "force row", "no force"])
 }
 
 /// Whether the words after `VACUUM` turn its option `FULL` on.
@@ -351,7 +353,11 @@ fn schemas(words: &mut StatementWords<'_>) -> Result<String> {
 
 fn alter_system(words: &mut StatementWords<'_>) -> Result<Statement> {
     let (name, value) = if words.eat("reset all") {
-        return Ok(Statement::AlterSystem { folding: Some(true), foreign_keys: Some(ForeignKeys::default()) });
+        return Ok(Statement::AlterSystem {
+            folding: Some(true),
+            expiry: None,
+            foreign_keys: Some(ForeignKeys::default()),
+        });
     } else if words.eat("reset") {
         (variable(words)?, None)
     } else {
@@ -364,13 +370,17 @@ fn alter_system(words: &mut StatementWords<'_>) -> Result<Statement> {
     match &*name {
         "folding" | "silt.folding" => {
             let folding = value.map_or(Ok(true), |value| variables::boolean(&name, &value))?;
-            Ok(Statement::AlterSystem { folding: Some(folding), foreign_keys: None })
+            Ok(Statement::AlterSystem { folding: Some(folding), expiry: None, foreign_keys: None })
+        }
+        "expiry" | "silt.expiry" => {
+            let expiry = value.map_or(Ok(true), |value| variables::boolean(&name, &value))?;
+            Ok(Statement::AlterSystem { folding: None, expiry: Some(expiry), foreign_keys: None })
         }
         ForeignKeys::SETTING => {
             let choice = ForeignKeys::named(value.as_deref().unwrap_or(ForeignKeys::UNSET))?;
-            Ok(Statement::AlterSystem { folding: None, foreign_keys: Some(choice.unwrap_or_default()) })
+            Ok(Statement::AlterSystem { folding: None, expiry: None, foreign_keys: Some(choice.unwrap_or_default()) })
         }
-        _ => Err(Error::unsupported("ALTER SYSTEM can only set folding and silt.foreign_keys")),
+        _ => Err(Error::unsupported("ALTER SYSTEM can only set folding, expiry and silt.foreign_keys")),
     }
 }
 

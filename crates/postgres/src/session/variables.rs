@@ -77,6 +77,8 @@ const KNOWN: &[(&str, &str)] = &[
     ("silt.keep_layouts", "on"),
     ("silt.key_filters", "on"),
     ("silt.list_table_options", "on"),
+    // Off, since a stale answer is better than none for most dashboards. Turn it on where it is worse. See journal/stale-mirrors.md.
+    ("silt.max_source_lag", "0"),
     ("silt.prune_blocks", "on"),
     ("silt.reuse_aggregates", "on"),
     ("silt.rewrites", "on"),
@@ -208,6 +210,7 @@ impl SessionVariables {
                 value.to_ascii_lowercase()
             }
             ForeignKeys::SETTING => ForeignKeys::named(value).map(|_| lower)?,
+            "row_security" => on_off(boolean(name, value)?).to_owned(),
             "silt.fuse" => {
                 query.fuse = boolean(name, value)?;
                 on_off(query.fuse).to_owned()
@@ -261,6 +264,10 @@ impl SessionVariables {
                 query.reuse_aggregates = if boolean(name, value)? { Reuse::On } else { Reuse::Off };
                 on_off(query.reuse_aggregates == Reuse::On).to_owned()
             }
+            "silt.max_source_lag" => {
+                query.max_source_lag = duration(name, value)?;
+                show_duration(query.max_source_lag)
+            }
             "statement_timeout" => {
                 values.statement_timeout = duration(name, value)?;
                 show_duration(values.statement_timeout)
@@ -292,7 +299,6 @@ impl SessionVariables {
             | "client_min_messages"
             | "jit"
             | "lock_timeout"
-            | "row_security"
             | "silt.source"
             | "synchronize_seqscans"
             | "synchronous_commit"

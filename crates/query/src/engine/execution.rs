@@ -1,5 +1,6 @@
 //! Takes a logical plan to rows: it optimises the plan, chooses where it runs, runs it, and runs it again if a worker
-//! lags or is lost, or if its rows are too wide for its [batches](silt_sql::batch_rows).
+//! lags or is lost, if its rows are too wide for its [batches](silt_sql::batch_rows), if a broadcast proves too large, or if other
+//! queries crowd it out of memory.
 //!
 //! A query's subqueries and key filters are queries in their own right. They go through the same [`Execution`], so they
 //! share its settings and its memory pool.
@@ -26,10 +27,11 @@ use silt_exec::explain::{self, Timings};
 use silt_exec::joins::{self, KeyScanner};
 use silt_exec::runtime::sessions::QuerySession;
 use silt_exec::runtime::{
-    CpuAccount, DeliveryGate, QueryId, QueryProgress, batch_row_limit, execute_counted, sessions,
+    CpuAccount, DeliveryGate, MemoryClaim, QueryId, QueryProgress, batch_row_limit, execute_counted,
+    is_large_broadcast, sessions,
 };
 use silt_exec::settings::{Distribute, QuerySettings};
-use silt_exec::{shortcut, sorts, windows};
+use silt_exec::{pruning, shortcut, sorts, windows};
 use silt_scan::fused::Reuse;
 use silt_scan::leaf::{Estimate, Parallelism};
 use silt_sql::error::from_datafusion;
@@ -90,9 +92,14 @@ impl Execution {
         Self { rollup_use: RollupUse::new(scope, wanted), ..self }
     }
 
-    /// The same query, with shorter batches.
-    fn with_batch_rows(&self, batch_rows: usize) -> Self {
-        let settings = Arc::new(QuerySettings { batch_rows, ..QuerySettings::clone(&self.settings) });
+    /// The same query, for a plan that may read one table at two snapshots. Workers and rollups know a table by its id alone.
+    pub(super) fn alone(self) -> Self {
+        let settings = QuerySettings::clone(&self.settings);
+        self.with_settings(QuerySettings { distribute: Distribute::Never, reuse_aggregates: Reuse::Off, ..settings })
+    }
+
+    fn with_settings(&self, settings: QuerySettings) -> Self {
+        let settings = Arc::new(settings);
         let session = self.session.with_settings(&settings);
         let context = sessions::context(session.config().clone(), self.context.runtime_env());
         Self {
@@ -150,10 +157,9 @@ impl Execution {
             Some(RollupAnswer::Bound(answered)) => answered,
             _ => bound,
         };
-        let changed = self.with_limited_inputs_run(&bound.plan).await?;
+        let (plan, has_new_operators) = self.with_scans_narrowed(bound.plan.clone()).await?;
         // The cached operators are those of the plan as it was.
-        let unchanged = changed.is_none().then_some(&bound);
-        let plan = self.with_key_filters(changed.unwrap_or_else(|| bound.plan.clone())).await?;
+        let unchanged = (!has_new_operators).then_some(&bound);
         self.stream(&plan, unchanged, batches, false).await.map(drop)
     }
 
@@ -175,7 +181,8 @@ impl Execution {
         mut timings: Timings,
         to: mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
-        let plan = Box::pin(self.optimise(plan, &mut timings)).await?;
+        let optimised = Box::pin(self.optimise_logically(plan, &mut timings)).await?;
+        let plan = Box::pin(self.narrow_timed(optimised.clone(), &mut timings)).await?;
         let began = Instant::now();
         let physical = if options.analyze {
             let (batches, mut unwanted) = mpsc::channel(1);
@@ -190,8 +197,15 @@ impl Execution {
         };
         timings.execution = began.elapsed();
         let mut notes = self.rollup_use.notes();
-        let lines = if options.is_json || options.hides_details || (options.analyze && !options.verbose) {
-            let mut operators = distributed::operators(&physical, options.analyze).await?;
+        let lines = if options.is_json
+            || options.hides_details
+            || options.hides_rows
+            || (options.analyze && !options.verbose)
+        {
+            let mut operators = match options.hides_rows {
+                true => vec![explain::ShownOperator::of_logical(&optimised)],
+                false => distributed::operators(&physical, options.analyze).await?,
+            };
             if options.hides_details {
                 operators.iter_mut().for_each(explain::ShownOperator::hide_details);
             }
@@ -210,15 +224,26 @@ impl Execution {
     }
 
     async fn optimise(&self, plan: LogicalPlan, timings: &mut Timings) -> Result<LogicalPlan> {
+        let plan = self.optimise_logically(plan, timings).await?;
+        self.narrow_timed(plan, timings).await
+    }
+
+    /// The steps that know nothing of the stored rows but what the query's own subqueries return.
+    async fn optimise_logically(&self, plan: LogicalPlan, timings: &mut Timings) -> Result<LogicalPlan> {
         let began = Instant::now();
         subqueries::materialize(&plan, self, &self.context).await?;
         let plan = subqueries::evaluate(plan, self, &self.subquery_values).await?;
         let evaluated = Instant::now();
         let plan = crate::planner::optimise(plan, self.session.state()).map_err(from_optimiser)?;
-        let optimising = evaluated.elapsed();
+        timings.planning += evaluated.elapsed();
+        timings.subqueries = evaluated - began;
+        Ok(plan)
+    }
+
+    async fn narrow_timed(&self, plan: LogicalPlan, timings: &mut Timings) -> Result<LogicalPlan> {
+        let began = Instant::now();
         let plan = self.narrow(plan).await?;
-        timings.planning += optimising;
-        timings.subqueries = began.elapsed().saturating_sub(optimising);
+        timings.subqueries += began.elapsed();
         Ok(plan)
     }
 
@@ -240,15 +265,22 @@ impl Execution {
     async fn narrow(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan =
             if let Some(RollupAnswer::Plan(answered)) = self.with_rollups(&plan, None).await { answered } else { plan };
-        let changed = self.with_limited_inputs_run(&plan).await?;
-        self.with_key_filters(changed.unwrap_or(plan)).await
+        Ok(self.with_scans_narrowed(plan).await?.0)
     }
 
-    async fn with_limited_inputs_run(&self, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    /// Gives a plan's scans all that they can prune and filter by. It also says whether that has changed the plan's operators.
+    async fn with_scans_narrowed(&self, plan: LogicalPlan) -> Result<(LogicalPlan, bool)> {
+        let (zone, is_forced) = (&self.settings.time_zone, self.is_forced());
+        let plan = pruning::with_column_bounds(plan, zone)?;
         if !self.may_filter_by_keys() {
-            return Ok(None);
+            return Ok((plan, false));
         }
-        joins::run_limited_inputs(plan, self.is_forced(), self).await
+        let mut changed = joins::run_limited_inputs(&plan, is_forced, self).await?;
+        changed = pruning::with_ends_found(changed.as_ref().unwrap_or(&plan), zone, is_forced, self).await?.or(changed);
+        changed =
+            pruning::with_joined_ranges(changed.as_ref().unwrap_or(&plan), zone, is_forced, self).await?.or(changed);
+        let has_new_operators = changed.is_some();
+        Ok((joins::transfer(changed.unwrap_or(plan), is_forced, self).await?, has_new_operators))
     }
 
     fn may_filter_by_keys(&self) -> bool {
@@ -258,15 +290,6 @@ impl Execution {
     /// Whether to take every step that is allowed, as tests with tiny tables want.
     fn is_forced(&self) -> bool {
         self.settings.distribute.is_forced()
-    }
-
-    /// Finds the keys that the plan's joins can match, and gives them to its scans as filters. The operators stay the
-    /// same.
-    async fn with_key_filters(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        if !self.may_filter_by_keys() {
-            return Ok(plan);
-        }
-        joins::transfer(plan, self.is_forced(), self).await
     }
 
     /// The name by which the query's tasks find its memory, on this node and on others.
@@ -325,9 +348,12 @@ impl Execution {
             Some(physical) => physical,
             None => crate::planner::physical_plan(plan, &Box::new(self.session.state_for(parallelism))).await?,
         };
+        let physical = if self.settings.rewrites { windows::keep_leaders(physical)? } else { physical };
         let mut physical = sorts::bound_memory(physical, self.settings.batch_rows)?;
         if self.settings.fuse {
-            physical = silt_scan::fused::fuse(physical, estimate.groups, self.settings.batch_rows)?;
+            // If groups are not repartitioned, a gather merges them, and finds out how many they are.
+            let may_spill = estimate.may_be_large() && parallelism.repartitions_groups;
+            physical = silt_scan::fused::fuse(physical, estimate.groups, may_spill, self.settings.batch_rows)?;
         }
         windows::count_memory(silt_scan::join_output::wrap_joins(physical, self.settings.batch_rows)?)
     }
@@ -343,30 +369,51 @@ impl Execution {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let (limit, pool) = (batch_row_limit(&self.context), self.context.memory_pool());
         limit.note_constants(plan).map_err(from_datafusion)?;
+        let (mut shuffles_joins, mut claim) = (false, MemoryClaim::none(&self.context));
         loop {
             let (rows, reserved_bytes, delivery) = (limit.rows(), pool.reserved(), DeliveryGate::default());
-            let shortened = (rows < self.settings.batch_rows).then(|| Box::new(self.with_batch_rows(rows)));
-            // The cached operators have the usual batches.
-            let (execution, bound) = shortened.as_deref().map_or((self, bound), |shortened| (shortened, None));
+            let changed = (rows < self.settings.batch_rows || shuffles_joins).then(|| {
+                let batch_rows = rows.min(self.settings.batch_rows);
+                Box::new(self.with_settings(QuerySettings {
+                    batch_rows,
+                    shuffles_joins,
+                    ..QuerySettings::clone(&self.settings)
+                }))
+            });
+            // The cached operators have the usual batches and joins.
+            let (execution, bound) = changed.as_deref().map_or((self, bound), |changed| (changed, None));
             let too_wide = async {
                 limit.until_below(rows).await;
                 if !delivery.try_abandon() {
                     pending().await
                 }
             };
-            tokio::select! {
+            let failure = tokio::select! {
                 biased;
                 outcome = execution.attempt_until_done(plan, bound, (batches.clone(), &delivery), with_metrics) => {
-                    if outcome.is_ok() || limit.rows() == rows || !delivery.try_abandon() {
-                        return outcome;
+                    let Err(error) = outcome else { return outcome };
+                    let may_shuffle = !shuffles_joins && is_large_broadcast(&error);
+                    if !(limit.rows() < rows || may_shuffle || claim.may_cure(&error)) || !delivery.try_abandon() {
+                        return Err(error);
                     }
+                    shuffles_joins |= may_shuffle;
+                    Some(error)
                 }
-                () = too_wide => {}
-            }
-            metrics::counter!("silt_query_wide_restarts_total").increment(1);
+                () = too_wide => None,
+            };
             let deadline = Instant::now() + MAX_RELEASE_WAIT;
             while pool.reserved() > reserved_bytes && Instant::now() < deadline {
                 sleep(RELEASE_CHECK_INTERVAL).await;
+            }
+            match failure {
+                _ if limit.rows() < rows => metrics::counter!("silt_query_wide_restarts_total").increment(1),
+                Some(error) if claim.may_cure(&error) => {
+                    if !Box::pin(claim.enlarge()).await {
+                        return Err(error);
+                    }
+                    metrics::counter!("silt_query_crowded_restarts_total").increment(1);
+                }
+                _ => metrics::counter!("silt_query_broadcast_restarts_total").increment(1),
             }
         }
     }
@@ -526,6 +573,10 @@ impl EdgeRunner for Execution {
 impl KeyScanner for Execution {
     async fn run(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         self.stream(&plan, None, batches, false).await.map(drop)
+    }
+
+    fn narrow(&self, plan: LogicalPlan) -> BoxFuture<'_, Result<LogicalPlan>> {
+        Box::pin(async move { Ok(self.with_scans_narrowed(plan).await?.0) })
     }
 
     fn reservation(&self) -> MemoryReservation {

@@ -17,7 +17,6 @@ use super::execution::Execution;
 use super::{Engine, RowStream, cacheable_sql};
 use crate::planner::plan_cache::{GenericPlan, QueryShape, QueryText};
 use crate::request::Query;
-use crate::rights::Rights;
 
 /// A longer text is not split into tokens on a thread that serves the network.
 const MAX_TEXT_BYTES: usize = 2 << 10;
@@ -29,8 +28,11 @@ impl Engine {
     pub(super) fn glance_at_cache(&self, query: &Query) -> (Option<Arc<GenericPlan>>, Option<QueryShape>) {
         let Some(sql) = cacheable_sql(query).filter(|sql| sql.len() <= MAX_TEXT_BYTES) else { return (None, None) };
         let cache = &self.0.plan_cache;
-        let of_text = QueryText::of(sql, &query.parameters, &query.settings).and_then(|text| cache.find_text(&text));
-        let shape = if of_text.is_some() { None } else { cache.shape_of(sql, &query.parameters, &query.settings) };
+        let reader = self.reader_class(&query.settings);
+        let of_text =
+            QueryText::of(sql, &query.parameters, &query.settings, reader).and_then(|text| cache.find_text(&text));
+        let shape =
+            if of_text.is_some() { None } else { cache.shape_of(sql, &query.parameters, &query.settings, reader) };
         (of_text.or_else(|| cache.find_made(shape.as_ref()?)), shape)
     }
 
@@ -47,7 +49,7 @@ impl Engine {
         }
         let run = Box::pin(async {
             let _registration = self.0.activity.register(query.sql.text().cloned(), &settings);
-            let rights = Rights::of(query, &self.0.log).await?;
+            let rights = self.rights_to_run(query).await?;
             if let Some(bound) = plan.without_snapshot() {
                 return Ok(shortcut::constant_row(&bound.plan).map(|row| answer(&plan, row)));
             }
@@ -56,7 +58,7 @@ impl Engine {
                 return Ok(None);
             }
             rights.check(&plan.reads, &scope.catalog)?;
-            match plan.one_row(shape, &settings.time_zone, &self.0.reader, &scope.snapshot) {
+            match plan.one_row(shape, &settings, &self.0.reader, scope) {
                 Some(row) => self.look_up(&plan, row, query).await.map(Some),
                 None => Ok(shortcut::constant_row(&plan.plan).map(|row| answer(&plan, row))),
             }

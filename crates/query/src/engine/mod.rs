@@ -13,6 +13,7 @@
 
 mod execution;
 mod in_place;
+mod parameters;
 mod rollups;
 mod row_stream;
 mod subqueries;
@@ -26,8 +27,7 @@ use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use silt_advisor::Demands;
 use silt_core::access::RoleId;
-use silt_core::catalog::{Catalog, View};
-use silt_core::{NodeName, RelationName, Result};
+use silt_core::{NodeName, Result};
 use silt_delta::DeltaClient;
 use silt_exec::activity::{Activity, ListQueries, RunningQuery};
 use silt_exec::distributed::{Distribution, Fleet};
@@ -45,10 +45,11 @@ use tokio::time::Instant;
 
 use self::execution::Execution;
 pub use self::row_stream::RowStream;
-use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache, QueryShape, QueryText};
+use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache, QueryShape, QueryText, ReaderClass};
 use crate::planner::{self, ExplainOptions, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::rights::Rights;
+use crate::source_lag::{HeardProgress, LagCheck};
 use crate::system::{FetchSettings, Introspection, StoredParser, SuppliedTable, ViewColumns};
 
 /// Plans and runs the queries of one node. It is cheap to clone.
@@ -74,6 +75,7 @@ struct EngineState {
     fetch_settings: OnceLock<FetchSettings>,
     supplied_tables: OnceLock<Vec<(&'static str, Box<dyn SuppliedTable>)>>,
     view_columns: ViewColumns,
+    heard_progress: HeardProgress,
 }
 
 impl Engine {
@@ -106,6 +108,7 @@ impl Engine {
             fetch_settings: OnceLock::new(),
             supplied_tables: OnceLock::new(),
             view_columns: ViewColumns::default(),
+            heard_progress: HeardProgress::default(),
         })))
     }
 
@@ -155,6 +158,18 @@ impl Engine {
         Sources { reader: &self.0.reader, functions: self.0.sessions.functions(), system: Arc::new(self.clone()) }
     }
 
+    async fn rights_to_run(&self, query: &mut Query) -> Result<Rights> {
+        let lag = LagCheck::of(&query.settings, &self.0.heard_progress, &self.0.log).await?;
+        Ok(Rights::of(query, &self.0.log).await?.with_lag_check(lag))
+    }
+
+    fn reader_class(&self, settings: &QuerySettings) -> ReaderClass {
+        match settings.role {
+            RoleId::ADMIN => ReaderClass::default(),
+            role => self.0.plan_cache.readers.of(role, &self.0.reader.latest_catalog()),
+        }
+    }
+
     /// Waits until the node has memory for a role's statement with this text. Keep the permit for as long as its syntax tree.
     pub async fn admit(&self, role: RoleId, sql: &str) -> Result<ParsePermit> {
         self.admit_with(role, sql, &[]).await
@@ -189,48 +204,65 @@ impl Engine {
     /// `shape` is the query's, if that has already been found.
     async fn spawn(&self, mut query: Query, shape: Option<QueryShape>) -> Result<RowStream> {
         let (engine, role) = (self.clone(), query.settings.role);
-        RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
-            let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
-            let session = engine.0.sessions.open(&query.settings);
-            let rights = Rights::of(&mut query, &engine.0.log).await?;
-            let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
-            let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
-                Some(bound) => Some(bound),
-                None => engine.generic_plan(&mut query, shape, &session, &rights).await?,
-            };
-            if let Some(bound) = cached {
-                let execution = Execution::new(engine.clone(), session);
+        let outline = self.0.threads.check_room_for(role, query.sql.text().map(|text| &**text))?;
+        RowStream::from_task(
+            &self.0.threads,
+            Arc::clone(&query.settings),
+            self.0.memory.new_account(),
+            async move |output| {
+                let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
+                let session = engine.0.sessions.open(&query.settings);
+                let _outline = outline.of(session.config());
+                let rights = engine.rights_to_run(&mut query).await?;
+                let reader = engine.reader_class(&query.settings);
+                let text = cacheable_sql(&query)
+                    .and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings, reader));
+                let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
+                    Some(bound) => Some(bound),
+                    None => engine.generic_plan(&mut query, shape, &session, &rights).await?,
+                };
+                if let Some(bound) = cached {
+                    let execution = Execution::new(engine.clone(), session);
+                    output.watch(execution.context());
+                    let rows = output.begin(bound.generic.columns.clone());
+                    return execution.send_bound_rows(bound, rows).await;
+                }
+                let (began, mut timings) = (Instant::now(), Timings::default());
+                let whole_text = if let Sql::Text(text) = &query.sql { Some(Arc::clone(text)) } else { None };
+                let (syntax, mut wanted, mut scope) =
+                    engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
+                let (plan, columns, optimised, reads_two_snapshots) = {
+                    let relations = Relations::new(engine.sources(), session.state(), &query.settings, scope.as_ref());
+                    let parameters =
+                        engine.with_types(whole_text.as_deref(), &syntax, &query.parameters, &relations)?;
+                    let (plan, columns) = planner::plan(syntax, &parameters, &relations)?;
+                    let named = relations.named();
+                    if let Some(scope) = &scope {
+                        rights.check(&named.reads, &scope.catalog)?;
+                        if let WantedResult::Plan(options) = &mut wanted {
+                            options.hides_details = !rights.sees_through_views(&named.reads, &scope.catalog);
+                            options.hides_rows = named.hides_rows;
+                        }
+                    }
+                    let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
+                    let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
+                    (plan, columns, optimised, named.reads_two_snapshots)
+                };
+                // To hold it would keep the delta from shrinking, and only the plan's own scans need it.
+                scope.iter_mut().for_each(|scope| scope.today = None);
+                let execution = Execution::new(engine.clone(), session).within(scope.as_ref(), wanted);
+                let execution = if reads_two_snapshots { execution.alone() } else { execution };
                 output.watch(execution.context());
-                let rows = output.begin(bound.generic.columns.clone());
-                return execution.send_bound_rows(bound, rows).await;
-            }
-            let (began, mut timings) = (Instant::now(), Timings::default());
-            let (syntax, mut wanted, scope) =
-                engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
-            let (plan, columns, optimised) = {
-                let relations = Relations::new(engine.sources(), session.state(), &query.settings, scope.as_ref());
-                let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
-                if let Some(scope) = &scope {
-                    rights.check(&relations.named().reads, &scope.catalog)?;
-                    if let WantedResult::Plan(options) = &mut wanted {
-                        options.hides_details = !rights.sees_through_views(&relations.named().reads, &scope.catalog);
+                match wanted {
+                    _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
+                    WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
+                    WantedResult::Plan(options) => {
+                        timings.planning = began.elapsed().saturating_sub(timings.snapshot);
+                        execution.send_plan(plan, options, timings, output.begin(plan_columns(options))).await
                     }
                 }
-                let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
-                let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
-                (plan, columns, optimised)
-            };
-            let execution = Execution::new(engine.clone(), session).within(scope.as_ref(), wanted);
-            output.watch(execution.context());
-            match wanted {
-                _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
-                WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
-                WantedResult::Plan(options) => {
-                    timings.planning = began.elapsed().saturating_sub(timings.snapshot);
-                    execution.send_plan(plan, options, timings, output.begin(plan_columns(options))).await
-                }
-            }
-        })
+            },
+        )
         .await
     }
 
@@ -247,7 +279,8 @@ impl Engine {
                     .parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default())
                     .await?;
                 let state = engine.0.sessions.for_query(&query.settings);
-                let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
+                let relations =
+                    Relations::new(engine.sources(), &state, &query.settings, scope.as_ref()).only_describing();
                 let (parameters, columns) =
                     planner::stoppable(|| planner::describe_parameters(syntax, &query.parameters, &relations))?;
                 let columns = if let WantedResult::Plan(options) = wanted { plan_columns(options) } else { columns };
@@ -326,7 +359,14 @@ impl Engine {
         rights: &Rights,
     ) -> Result<Option<BoundPlan>> {
         let cache = &self.0.plan_cache;
-        let shape = shape.or_else(|| cache.shape_of(cacheable_sql(query)?, &query.parameters, &query.settings));
+        let shape = shape.or_else(|| {
+            cache.shape_of(
+                cacheable_sql(query)?,
+                &query.parameters,
+                &query.settings,
+                self.reader_class(&query.settings),
+            )
+        });
         let Some(shape) = shape else { return Ok(None) };
         let settings = &query.settings;
         let Some(found) = cache.find(&shape, settings.plan_cache_mode) else { return Ok(None) };
@@ -348,7 +388,7 @@ impl Engine {
         };
         let Some(plan) = plan else { return Ok(None) };
         rights.check(&plan.reads, &scope.catalog)?;
-        Ok(plan.bind(&shape, &settings.time_zone, &self.0.reader, &scope.snapshot))
+        Ok(plan.bind(&shape, settings, &self.0.reader, scope))
     }
 
     /// Parses a query. It also takes a snapshot, unless the query has one already or names no table or view.
@@ -418,10 +458,6 @@ impl Introspection for Engine {
 
     fn view_columns(&self) -> &ViewColumns {
         &self.0.view_columns
-    }
-
-    fn needed_keys(&self, view: &View, catalog: &Catalog) -> Vec<RelationName> {
-        planner::needed_keys(view, catalog)
     }
 }
 

@@ -18,10 +18,11 @@ use silt_core::names::quoted_in_full;
 use silt_core::{RelationName, Result};
 use silt_exec::distributed::Fleet;
 use silt_exec::explain::Timings;
+use silt_exec::runtime::keep_summaries;
 use silt_exec::settings::QuerySettings;
 use silt_host::Clock;
 use silt_host::rpc::Routes;
-use silt_matching::{cannot_keep, rollups_of_view};
+use silt_matching::{ViewRollups, cannot_keep, rollups_of_view};
 use silt_rollup::{RollupContext, RollupDefinition};
 
 use super::{Engine, EngineState};
@@ -33,8 +34,9 @@ use crate::rights::Rights;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Engine {
-    /// Fails with `0A000` and the reason, unless a materialized view can have this query. It reads no rows.
-    pub fn check_materialized(&self, mut query: Query) -> BoxFuture<'_, Result<()>> {
+    /// Fails with `0A000` and the reason, unless a materialized view can have this query. It reads no rows. It returns the
+    /// columns of which a read of the view would visit each value in each group.
+    pub fn check_materialized(&self, mut query: Query) -> BoxFuture<'_, Result<Vec<String>>> {
         // What a transaction has written is no part of the definition.
         for (_, table) in query.scope.iter_mut().flat_map(|scope| &mut scope.substitutes) {
             *table = Arc::new(EmptyTable::new(table.schema()));
@@ -55,7 +57,7 @@ impl Engine {
             let scope = scope.ok_or_else(|| cannot_keep("it reads no table"))?;
             // Its rollups take memory and time, whether or not anyone reads it.
             rights.check_privileges(&relations.named().reads, &scope.catalog)?;
-            definitions_of(&plan, scope, &state).map(drop)
+            rollups_of(&plan, scope, &state).map(|rollups| rollups.itemized)
         });
         Box::pin(self.0.threads.spawn_small(role, async move { account.run(check).await }))
     }
@@ -93,6 +95,11 @@ impl Engine {
                 }
             }
         })
+    }
+
+    /// Keeps this node's summaries close to the present, until the future is dropped.
+    pub fn keep_summaries(&self) -> BoxFuture<'static, Infallible> {
+        Box::pin(keep_summaries(self.0.memory.clone(), self.0.threads.clone()))
     }
 
     async fn declare_rollups(&self) -> Result<()> {
@@ -156,11 +163,11 @@ impl Engine {
         #[expect(clippy::disallowed_methods, reason = "the text has only a quoted name")]
         let (syntax, _) = planner::query_of(planner::parse(&format!("SELECT * FROM {}", quoted_in_full(view)))?)?;
         let (plan, _) = planner::plan(syntax, &[], &relations)?;
-        definitions_of(&plan, scope, &state)
+        rollups_of(&plan, scope, &state).map(|rollups| rollups.definitions)
     }
 }
 
-fn definitions_of(view: &LogicalPlan, scope: &QueryScope, state: &SessionState) -> Result<Vec<RollupDefinition>> {
+fn rollups_of(view: &LogicalPlan, scope: &QueryScope, state: &SessionState) -> Result<ViewRollups> {
     let table_of = |scan: &TableScan| {
         let read = source_as_provider(&scan.source).ok()?;
         match scope.substitutes.iter().find(|(_, substitute)| Arc::ptr_eq(substitute, &read)) {

@@ -1,5 +1,6 @@
 //! A running query, as its client holds it.
 
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -9,9 +10,10 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::execution::TaskContext;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream};
-use silt_core::access::RoleId;
 use silt_core::{Error, Result};
+use silt_exec::receipt::QueryCost;
 use silt_exec::runtime::{CpuAccount, QueryProgress, Threads, Watchdog};
+use silt_exec::settings::QuerySettings;
 use silt_host::memory::{MemoryAccount, stoppable_polls};
 use tokio::sync::{mpsc, oneshot};
 
@@ -52,11 +54,32 @@ impl RowSender {
     }
 }
 
+/// Adds what a query has cost on this node to its receipt, however it ends.
+struct CostMeter {
+    settings: Arc<QuerySettings>,
+    watchdog: Arc<Watchdog>,
+    /// The time of its own task, apart from the operators that ran there.
+    planning: Duration,
+}
+
+impl CostMeter {
+    fn add_planning(&mut self, time: Duration) {
+        self.planning += time;
+    }
+}
+
+impl Drop for CostMeter {
+    fn drop(&mut self) {
+        let run = self.watchdog.progress.get().map(|progress| progress.take_cost()).unwrap_or_default();
+        self.settings.note_cost(QueryCost { cpu: run.cpu + self.planning, ..run });
+    }
+}
+
 impl RowStream {
     /// Spawns `query` on `account`, and waits until it has announced its columns or has failed.
     pub(super) async fn from_task<F>(
         threads: &Threads,
-        role: RoleId,
+        settings: Arc<QuerySettings>,
         account: MemoryAccount,
         query: impl FnOnce(RowSender) -> F,
     ) -> Result<Self>
@@ -68,12 +91,19 @@ impl RowStream {
         let watchdog = Arc::<Watchdog>::default();
         let (watching, watched) = (Arc::clone(&watchdog), sender.downgrade());
         let query = Box::pin(query(RowSender { columns, batches: sender, watchdog: Arc::clone(&watchdog) }));
-        let query = Box::pin(async move {
+        let mut query = Box::pin(async move {
             tokio::select! {
                 biased;
                 outcome = stoppable_polls(silt_sql::cancel::check, query) => outcome?,
                 error = watching.overrun(watched) => Err(error),
             }
+        });
+        let (role, ledger) = (settings.role, Arc::clone(threads.ledger()));
+        let mut meter = CostMeter { settings, watchdog: Arc::clone(&watchdog), planning: Duration::ZERO };
+        let query = poll_fn(move |context| {
+            let (polled, time) = ledger.uncharged_time_of(|| query.as_mut().poll(context));
+            meter.add_planning(time);
+            polled
         });
         let task = threads.spawn_small(role, async move { account.run(query).await }).boxed();
         match planned.await {

@@ -59,7 +59,7 @@ impl RollupUse {
         Self {
             written: written.map(|table| table.id).collect(),
             is_dry_run: explained.is_some_and(|it| !it.analyze),
-            notes: explained.filter(|it| !it.hides_details).map(|_| Arc::default()),
+            notes: explained.filter(|it| !it.hides_details && !it.hides_rows).map(|_| Arc::default()),
             given_up: Arc::default(),
         }
     }
@@ -95,7 +95,8 @@ impl RolledUpTables {
                 && !allowed.written.contains(&table.id())
             {
                 let mut rollups = rollups.of_table(table.id());
-                rollups.retain(|(_, rollup)| rollup.definition().fits(&table));
+                rollups.retain(|(_, it)| it.definition().fits(&table));
+                rollups.retain(|(_, it)| table.check_not_held(it.definition().columns_read()).is_ok());
                 if !rollups.is_empty() || (learns && is_worth_learning(&table)) {
                     tables.push((table, rollups));
                 }
@@ -201,6 +202,9 @@ impl Answering<'_> {
                 aggregate.choose(table, rollups, self.values(), allows_thresholds, learn.as_ref().map(|it| it as _));
             let Some(choice) = choice else { break };
             let subtotals = self.subtotals(aggregate, table, &choice).await;
+            if let Some(demands) = demands.filter(|_| subtotals.is_some()) {
+                demands.record_use(&choice);
+            }
             if subtotals.is_some() || !choice.has_thresholds {
                 return subtotals;
             }

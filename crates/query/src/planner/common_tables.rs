@@ -18,9 +18,9 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAl
 use silt_exec::materialized::{MARKS, Materialized, STATEMENT_MARKS, as_marked};
 use silt_exec::statement::StatementValues;
 use silt_sql::plan_walk::WalkPlan;
+use silt_syntax::dialect::with_names::Declarations;
 
 use super::decorrelation::{is_correlated, is_repeatable_step, reads_work_table};
-use super::dialect::with_names::Declarations;
 use super::workarounds::draws::has_volatile_expression;
 use super::workarounds::ordering;
 

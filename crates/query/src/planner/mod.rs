@@ -1,47 +1,44 @@
 //! Turns SQL text into a logical plan that means what PostgreSQL would mean.
 //!
-//! DataFusion does the planning. The passes around it close the gaps, and are kept in folders by kind:
+//! DataFusion does the planning. The passes around it close the gaps. Those over the syntax tree are in [`silt_syntax`], and
+//! those over the plan are kept here, in folders by kind:
 //!
 //! | folder | what it holds |
 //! |---|---|
-//! | [`tree`] | The parser, and tools for reading and building syntax trees. |
-//! | [`checks`] | The lists of what a query may use. |
 //! | [`workarounds`] | Repairs and refusals for DataFusion's bugs. |
-//! | [`dialect`] | Rewrites of the syntax that DataFusion lacks, or reads with another meaning. |
-//! | [`numbers`] | The choice between the two forms of a `NUMERIC`. |
 //! | [`typing`] | PostgreSQL's rules for types, arithmetic and casts. |
 //! | [`decorrelation`] | The unnesting of correlated subqueries into joins. |
 //! | [`common_tables`] | The choice of the `WITH` queries that are computed once for all their readers. |
 //! | [`inner_order`] | The order of a sorted subquery, which the joins of other subqueries would lose. |
+//! | [`row_security`] | The filters that a table's policies put over its scans. |
 //! | [`rewrites`] | Optimiser rules of our own, which make a plan cheaper. |
+//! | [`first_rows`] | One more, which makes a window of a `DISTINCT ON`. |
 //! | [`plan_cache`] | Plans that are made once for all the queries of one shape, which then skip the passes. |
 //!
 //! Three functions give the order of the passes. [`plan`] puts values in place of `$n`. [`Relations::plan`] runs the
 //! passes over the syntax tree, and has DataFusion build a plan from it; it does the same for each view that it meets.
 //! [`analyse`] then runs the passes over that plan.
 
-mod checks;
 mod common_tables;
+mod completed_views;
 mod decorrelation;
-mod dialect;
+mod first_rows;
 mod hidden_shards;
 mod inner_order;
-mod needed_keys;
-mod numbers;
 mod own_statements;
-mod parameter_bytes;
-mod parameter_first_types;
-mod parameter_numbers;
 mod parameter_peers;
 mod parameter_places;
+mod parameter_probes;
 mod parameter_spaces;
+mod parameter_types;
 mod parameters;
 pub(crate) mod plan_cache;
 mod relations;
 pub(crate) mod rewrite;
 pub(crate) mod rewrites;
+mod row_security;
 pub(crate) mod session;
-mod tree;
+mod session_values;
 mod typing;
 pub(crate) mod workarounds;
 
@@ -59,25 +56,13 @@ use silt_sql::deep_subqueries;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{Parameter, PgType, output};
+use silt_syntax::checks::{self, allow, growth, zone_use};
+use silt_syntax::dialect::{self, quoted_cells};
+use silt_syntax::tree::names;
 
-pub(crate) use self::checks::listed::ListedOperators;
-pub use self::checks::qualifiers::check_qualifiers;
-use self::checks::{allow, growth, zone_use};
-pub use self::dialect::collectors::narrow_aggregated;
-pub use self::dialect::key_groups::AS_ALTERED;
-pub use self::dialect::namesakes::MAYBE_TARGET;
-use self::dialect::quoted_cells;
-pub use self::dialect::row_in::is_aggregate;
-pub use self::dialect::set_returning::{has_own_call, returns_set};
-pub(crate) use self::needed_keys::needed_keys;
-pub(crate) use self::parameters::describe as describe_parameters;
+pub(crate) use self::parameter_types::first_types;
+pub use self::parameter_types::{ParameterTypes, repeated_untyped};
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};
-pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY, has_no_data};
-use self::tree::names;
-pub use self::tree::names::{Naming, pin_names};
-pub use self::tree::parse::{parse, parse_stored};
-pub use self::tree::syntax::{copied_query, table_named};
-pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
@@ -86,9 +71,21 @@ use self::workarounds::correlated::Unnester;
 use self::workarounds::{barriers, beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
 use crate::request::ResultColumn;
 use crate::system::StoredParser;
+pub(crate) use silt_syntax::checks::listed::ListedOperators;
+pub use silt_syntax::checks::qualifiers::check_qualifiers;
+pub use silt_syntax::dialect::collectors::narrow_aggregated;
+pub use silt_syntax::dialect::key_groups::AS_ALTERED;
+pub use silt_syntax::dialect::namesakes::MAYBE_TARGET;
+pub use silt_syntax::dialect::row_in::is_aggregate;
+pub use silt_syntax::dialect::set_returning::{has_own_call, returns_set};
+pub use silt_syntax::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY, has_no_data};
+pub use silt_syntax::tree::names::{Naming, pin_names};
+pub use silt_syntax::tree::parse::{parse, parse_stored};
+pub use silt_syntax::tree::syntax::{copied_query, table_named};
+pub use silt_syntax::tree::writes::Overriding;
 
 pub(crate) const STORED_PARSER: StoredParser =
-    StoredParser { parse: dialect::namesakes::parse_to_show, without_keys: needed_keys::text_without_keys };
+    StoredParser { parse: dialect::namesakes::parse_to_show, without_keys: completed_views::completed_text };
 
 /// What a statement wants of its query.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,6 +103,8 @@ pub(crate) struct ExplainOptions {
     pub is_json: bool,
     /// Whether to leave out each operator's expressions, which may hold values that a view hides.
     pub hides_details: bool,
+    /// Whether policies hide rows. Nothing may then be shown that depends on the stored rows: no count, and no choice of operator.
+    pub hides_rows: bool,
 }
 
 impl ExplainOptions {
@@ -149,12 +148,12 @@ pub(crate) fn plan(
     parameters: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
-    parameter_spaces::split_ranges(&mut query, parameters, Parameter::has_open_spaces);
+    if parameters.iter().any(Parameter::has_open_spaces) {
+        parameter_spaces::split_ranges(&mut query, |at| parameters.get(at).is_some_and(Parameter::has_open_spaces));
+    }
     let parameters = &*stoppable(|| parameter_spaces::with_one_meaning(&query, parameters, relations))?;
     let plan = |mut query: Box<ast::Query>| {
-        let parameters = parameter_first_types::with_one_type(&query, parameters, relations);
-        let joined_twice = parameter_bytes::joined_twice(&query, &parameters);
-        parameters::bind(&mut query, &parameters, &relations.settings.time_zone)?;
+        parameters::bind(&mut query, parameters, &relations.settings.time_zone)?;
         let plan = relations.plan(query)?;
         let foreign = parameters.iter().filter(|it| it.is_foreign).flat_map(|it| &it.bytes);
         let foreign = HashSet::from_iter(foreign.map(|text| String::from_utf8_lossy(text).into_owned()));
@@ -162,7 +161,6 @@ pub(crate) fn plan(
             allow::check(&plan)?;
             checks::foreign::check(&plan, foreign).map_err(from_datafusion)?;
         }
-        parameter_bytes::check(&plan, &joined_twice)?;
         analyse(plan, relations)
     };
     // Drivers also declare a date as text, and beside a date the cast to text is an error.
@@ -180,6 +178,16 @@ pub(crate) fn plan(
     })
 }
 
+/// The types of a query's parameters, and its result columns.
+pub(crate) fn describe_parameters(
+    query: Box<ast::Query>,
+    declared: &[Parameter],
+    relations: &Relations<'_>,
+) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
+    let types = first_types(&[ast::Query::clone(&query).into()], declared, relations)?;
+    parameters::describe(query, &types.described(declared), relations)
+}
+
 /// Runs a part of planning, for as long as the query is wanted and has memory.
 pub(crate) fn stoppable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     silt_host::memory::stoppable(silt_sql::cancel::check, work)
@@ -188,7 +196,8 @@ pub(crate) fn stoppable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::common::Result<LogicalPlan> {
     growth::check_subqueries(&plan)?;
     growth::check_windows(&plan)?;
-    stoppable(|| Ok(deep_subqueries::optimise(plan, state).and_then(short_circuits::apply))).map_err(to_datafusion)?
+    stoppable(|| Ok(deep_subqueries::optimise(plan, state).and_then(short_circuits::apply).and_then(barriers::release)))
+        .map_err(to_datafusion)?
 }
 
 /// DataFusion's physical planner is async, but it yields only for a scan. So each of its stints is [stoppable].

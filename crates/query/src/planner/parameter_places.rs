@@ -7,10 +7,9 @@ use datafusion::sql::sqlparser::ast::{
     TableFactor, UnaryOperator, Value, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut, walk_relations};
-
-use super::tree::columns::condition_of;
-use super::tree::names::NAMELESS;
-use super::tree::syntax::{arguments, case_when, cast, last_name, literal, name_of, null, quoted, string, take};
+use silt_syntax::tree::columns::condition_of;
+use silt_syntax::tree::names::NAMELESS;
+use silt_syntax::tree::syntax::{arguments, case_when, cast, last_name, literal, name_of, null, quoted, string, take};
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;

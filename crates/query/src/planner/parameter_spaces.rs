@@ -27,14 +27,14 @@ use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::declared::column_type;
 use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
+use silt_syntax::checks::allow;
+use silt_syntax::dialect::lists::as_comparisons;
+use silt_syntax::dialect::rows::fields_of;
+use silt_syntax::tree::syntax::{arguments, data_type, last_name, literal, name_of, string, string_in};
 
-use super::checks::allow;
-use super::dialect::lists::as_comparisons;
-use super::dialect::rows::fields_of;
 use super::parameter_places::{compared_operands, for_each_place, index_of};
 use super::parameters::{bind, cast_compared};
 use super::relations::Relations;
-use super::tree::syntax::{arguments, data_type, last_name, literal, name_of, string, string_in};
 use super::typing::nominal::{Nominal, TextType};
 use super::typing::text_types;
 
@@ -60,11 +60,8 @@ struct ParameterUse {
 }
 
 /// Gives each wanted parameter before `BETWEEN` a place for each end, and says whether there was one.
-pub(super) fn split_ranges(query: &mut ast::Query, parameters: &[Parameter], wanted: fn(&Parameter) -> bool) -> bool {
-    if !parameters.iter().any(wanted) {
-        return false;
-    }
-    let is_wanted = |expr: &Expr| index_of(expr).and_then(|at| parameters.get(at)).is_some_and(wanted);
+pub(super) fn split_ranges(query: &mut ast::Query, wanted: impl Fn(usize) -> bool) -> bool {
+    let is_wanted = |expr: &Expr| index_of(expr).is_some_and(&wanted);
     let mut has_split = false;
     let _ = walk_expressions_mut(query, |range| {
         if let Expr::Between { expr: subject, negated, low, high } = range
@@ -144,7 +141,7 @@ pub(super) fn with_compared_chars(
         return None;
     }
     let mut query = Box::new(query.clone());
-    let has_split = split_ranges(&mut query, parameters, is_wanted);
+    let has_split = split_ranges(&mut query, |at| parameters.get(at).is_some_and(is_wanted));
     let mut places = places_of(&query, parameters, is_wanted, relations).ok()?;
     // PostgreSQL reads the `SET` of an `UPDATE`, for which the select list may stand, after its `WHERE`.
     let is_set = relations.settings.chooses_rows;

@@ -1,6 +1,6 @@
 //! Putting values in place of `$n`, and finding the types of those that the client left open.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType as ArrowType;
@@ -14,17 +14,15 @@ use silt_sql::error::from_datafusion;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
-
-use super::dialect::casts::normalise_type;
-use super::numbers::is_number;
-use super::parameter_numbers::{agreed_types, integer_arguments, item_of};
-use super::parameter_places::{
-    cast_joined, cast_open, compared_operands, fill_unplannable, for_each_place, index_in, index_of, mark_unplannable,
-};
-use super::relations::Relations;
-use super::tree::syntax::{
+use silt_syntax::dialect::casts::normalise_type;
+use silt_syntax::tree::syntax::{
     arguments, case_when, cast, data_type, flow, last_name, literal, null, number, outcome, string, take,
 };
+
+use super::parameter_places::{
+    cast_joined, cast_open, compared_operands, fill_unplannable, index_in, index_of, mark_unplannable,
+};
+use super::relations::Relations;
 use crate::request::ResultColumn;
 use crate::system::relation_operand;
 
@@ -119,7 +117,7 @@ fn check_foreign(query: &mut ast::Query, parameters: &[Parameter]) -> Result<()>
         let has_foreign =
             operands.iter().any(|it| index_of(bare(it)).and_then(|at| parameters.get(at)).is_some_and(is_foreign));
         let is_refused = has_foreign && operands.iter().all(|it| literal(bare(it)).is_some());
-        let refusal = || Error::unsupported(super::checks::foreign::REFUSAL);
+        let refusal = || Error::unsupported(silt_syntax::checks::foreign::REFUSAL);
         flow(if is_refused { Err(refusal()) } else { Ok(()) })
     }))
 }
@@ -139,7 +137,7 @@ fn bind_places(query: &mut ast::Query, value: impl Fn(usize) -> Option<u8>) {
 }
 
 /// Whether it is a parameter that takes its type from its place.
-pub(super) fn is_open(expr: &Expr, type_of: impl Fn(usize) -> Option<PgType>) -> bool {
+fn is_open(expr: &Expr, type_of: impl Fn(usize) -> Option<PgType>) -> bool {
     index_of(expr).is_some_and(|index| type_of(index).is_none_or(is_text))
 }
 
@@ -162,22 +160,14 @@ fn bind_lists_of_texts(
 }
 
 /// The types of a query's parameters, and its result columns. A parameter that nothing gives a type is text.
-pub(crate) fn describe(
+pub(super) fn describe(
     mut query: Box<ast::Query>,
     declared: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
+    cast_by_syntax(&mut query, declared);
     let is_open = |expr: &Expr| is_open(expr, |index| declared.get(index)?.ty);
-    cast_relations(&mut query, declared);
-    cast_joined(&mut query, |expr| index_of(expr).and_then(|index| declared.get(index)?.ty).is_some_and(is_text));
-    cast_open(&mut query, is_open);
     describe_as_written(query.clone(), declared, relations).or_else(|error| {
-        // In `name = $1 OR id = $1::int`, the cast is of a text.
-        if let Some(declared) = with_cast_texts(&query, declared)
-            && let Ok(description) = describe_as_written(query.clone(), &declared, relations)
-        {
-            return Ok(description);
-        }
         // DataFusion gives both operands of `||` one type. That suits an array, but a number or a time is joined to text.
         if cast_joined(&mut query, is_open) {
             describe_as_written(query, declared, relations).or(Err(error))
@@ -187,39 +177,16 @@ pub(crate) fn describe(
     })
 }
 
-/// The parameters with the type text for each open one that is cast, but not where it is first named. `None` if there is none.
-fn with_cast_texts(query: &ast::Query, declared: &[Parameter]) -> Option<Vec<Parameter>> {
-    let (mut parameters, mut is_first_cast, mut has_changed) = (declared.to_vec(), HashMap::new(), false);
-    let _ = walk_expressions(query, |expr| {
-        let (index, is_cast) = match expr {
-            Expr::Cast { expr, .. } => (index_of(expr), true),
-            _ => (index_of(expr), false),
-        };
-        if let Some(index) = index
-            && !*is_first_cast.entry(index).or_insert(is_cast)
-            && is_cast
-        {
-            parameters.resize(parameters.len().max(index + 1), Parameter::unbound(None));
-            parameters[index].ty.get_or_insert(PgType::TEXT);
-            has_changed = true;
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    has_changed.then_some(parameters)
+/// Casts the parameters of a query that has no values, wherever their declarations or the syntax alone decide a type.
+pub(super) fn cast_by_syntax(query: &mut ast::Query, declared: &[Parameter]) {
+    let type_of = |index: usize| declared.get(index)?.ty;
+    cast_relations(query, declared);
+    cast_joined(query, |expr| index_of(expr).and_then(type_of).is_some_and(is_text));
+    cast_open(query, |expr| is_open(expr, type_of));
 }
 
+/// The parameters that are still open are strings, or have no neighbor with a type.
 fn describe_as_written(
-    query: Box<ast::Query>,
-    declared: &[Parameter],
-    relations: &Relations<'_>,
-) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
-    let guessed = describe_as_guessed(query.clone(), declared, relations)?;
-    let is_open = |index: usize| declared.get(index).is_none_or(|parameter| parameter.ty.is_none());
-    let types = with_true_types(&query, &guessed.0, is_open, relations);
-    Ok(types.and_then(|types| describe_with(query, types, relations).ok()).unwrap_or(guessed))
-}
-
-fn describe_as_guessed(
     query: Box<ast::Query>,
     declared: &[Parameter],
     relations: &Relations<'_>,
@@ -234,59 +201,6 @@ fn describe_as_guessed(
         return Ok(description);
     }
     describe_with(query, types, relations)
-}
-
-/// The types, with another for each open number that is [wrongly](super::parameter_numbers) an integer, or wrongly not one, and
-/// for each open number or time whose first place keeps more of a value. `None` if there is none.
-fn with_true_types(
-    query: &ast::Query,
-    types: &[PgType],
-    is_open: impl Fn(usize) -> bool,
-    relations: &Relations<'_>,
-) -> Option<Vec<Option<PgType>>> {
-    let mut counts = HashMap::<usize, usize>::new();
-    let _ = walk_expressions(query, |expr| {
-        index_of(expr).into_iter().for_each(|index| *counts.entry(index).or_default() += 1);
-        ControlFlow::<()>::Continue(())
-    });
-    let may_be_wrong = |index: usize, ty: PgType| {
-        let may_be_cut = PgType::from(ColumnType::TimestampTz).keeps_more_than(ty);
-        is_number(&item_of(ty)) || may_be_cut && counts.get(&index).is_some_and(|&count| count > 1)
-    };
-    let is_open = |index: usize| is_open(index) && types.get(index).is_some_and(|&ty| may_be_wrong(index, ty));
-    if !(0..types.len()).any(is_open) {
-        return None;
-    }
-    let (mut first_places, mut named, mut repeated) = (Box::new(query.clone()), HashSet::new(), HashSet::new());
-    for_each_place(&mut first_places, is_open, |expr, index| {
-        if !named.insert(index) {
-            repeated.insert(index);
-            *expr = typed(null(), Some(types[index])).unwrap_or_else(|_| null());
-        }
-    });
-    let plan = |mut query: Box<ast::Query>| {
-        let _ = walk_expressions_mut(&mut query, |expr| {
-            as_list(expr, is_open);
-            ControlFlow::<()>::Continue(())
-        });
-        let fixed = Vec::from_iter(types.iter().enumerate().map(|(index, &ty)| (!is_open(index)).then_some(ty)));
-        fill_typed(&mut query, &fixed).ok()?;
-        mark_unplannable(&mut query);
-        relations.plan(query).ok().filter(|plan| super::checks::allow::check(plan).is_ok())
-    };
-    // A `GROUP BY` may have to repeat an expression exactly. Then all the places must agree.
-    let plan = plan(first_places).or_else(|| plan(Box::new(query.clone())))?;
-    let (mut corrected, mut has_changed) = (Vec::from_iter(types.iter().copied().map(Some)), false);
-    for (index, ty) in agreed_types(&plan).ok()?.into_iter().filter(|&(index, _)| is_open(index)) {
-        let (guessed, is_repeated) = (item_of(types[index]), repeated.contains(&index));
-        let was_cut = ty.keeps_more_than(types[index]) && (guessed.is_integer() || is_repeated);
-        let was_fraction = item_of(ty).is_integer() && types[index].keeps_more_than(ty);
-        if was_cut || was_fraction && is_repeated {
-            corrected[index] = Some(PgType { is_array: types[index].is_array, ..ty });
-            has_changed = true;
-        }
-    }
-    has_changed.then_some(corrected)
 }
 
 fn describe_with(
@@ -308,11 +222,7 @@ fn describe_with(
 }
 
 /// Returns the parameters that DataFusion has taken for texts. It does the same beside JSON, which is held as a text.
-pub(super) fn infer(
-    mut query: Box<ast::Query>,
-    types: &mut Vec<Option<PgType>>,
-    relations: &Relations<'_>,
-) -> Result<Vec<usize>> {
+fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations: &Relations<'_>) -> Result<Vec<usize>> {
     for_each_placeholder(&mut query, |index, _| {
         types.resize(types.len().max(index + 1), None);
         Ok(())
@@ -335,11 +245,8 @@ pub(super) fn infer(
     fill_typed(&mut query, types)?;
     fill_unplannable(&mut query);
     let plan = relations.plan(query)?;
-    super::checks::allow::check(&plan)?;
+    silt_syntax::checks::allow::check(&plan)?;
     let mut note = |node: &LogicalPlan, expr: &logical::Expr| {
-        for (name, ty) in super::parameter_peers::among_constants(expr, node) {
-            index_in(name).and_then(|index| types.get_mut(index)).map(|known| known.get_or_insert(ty));
-        }
         let logical::Expr::Placeholder(placeholder) = expr else { return };
         let Some(index) = index_in(&placeholder.id).filter(|&index| index < types.len()) else { return };
         let counts_rows = matches!(node, LogicalPlan::Limit(_)).then_some(&ArrowType::Int64);
@@ -357,12 +264,6 @@ pub(super) fn infer(
         })
     })
     .map_err(from_datafusion)?;
-    // A fraction could not be passed to such a call, whatever its other places say.
-    for (index, ty) in integer_arguments(&plan).map_err(from_datafusion)? {
-        if open.contains(&index) && types[index].is_some_and(|guess| guess.keeps_more_than(ty)) {
-            types[index] = Some(ty);
-        }
-    }
     open.retain(|&index| types[index].is_some_and(is_text));
     Ok(open)
 }
@@ -399,7 +300,7 @@ fn with_types_of_peers(
     fill_typed(&mut query, &types)?;
     mark_unplannable(&mut query);
     let plan = relations.plan(query)?;
-    super::checks::allow::check(&plan)?;
+    silt_syntax::checks::allow::check(&plan)?;
     let note = |name: &str, ty: PgType| {
         let is_json = matches!(ty.as_column(), Some(ColumnType::Json | ColumnType::Jsonb));
         if let Some(index) = index_in(name)
@@ -431,7 +332,7 @@ fn compare_choices(function: &mut ast::Function) {
     }
 }
 
-fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType> {
+pub(super) fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType> {
     let mut name = name.clone();
     if matches!(&name, ast::DataType::Custom(path, _) if path.0.len() > 1) {
         normalise_type(&mut name).ok()?;
@@ -466,7 +367,7 @@ fn is_varchar(ty: PgType) -> bool {
     matches!(ty.as_column(), Some(ColumnType::Varchar { .. }))
 }
 
-fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {
+pub(super) fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {
     Ok(match ty.filter(|&ty| !is_text(ty)) {
         // Drivers send a small number as the smallest type that holds it, which few of DataFusion's functions take.
         Some(ty) if ty == ColumnType::SmallInt.into() => cast(value, ast::DataType::Int(None)),

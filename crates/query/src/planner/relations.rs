@@ -26,7 +26,7 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::planner::{SqlToRel, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{self, Visitor};
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, Relation};
+use silt_core::catalog::{Catalog, POLICY_ROW, Relation, RolePolicies};
 use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, no_such_relation};
 use silt_core::{Error, RelationName, Result};
@@ -40,20 +40,21 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::plan_walk::Walk;
 use silt_sql::stored_dates::{check_stored_dates, local_instant, with_offset};
 use silt_sql::walk::{walk, walk_expressions};
-
-use super::checks::{allow, growth, listed, qualifiers, width};
-use super::common_tables;
-use super::decorrelation::MarksLateral;
-use super::dialect::collectors::narrow_aggregated;
-use super::dialect::spellings::SessionInputs;
-use super::dialect::{
+use silt_syntax::checks::{allow, growth, listed, qualifiers, width};
+use silt_syntax::dialect::collectors::narrow_aggregated;
+use silt_syntax::dialect::spellings::SessionInputs;
+use silt_syntax::dialect::{
     ambiguous_names, casts, catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names,
     result_names, rows, set_returning, short_aliases, spellings, times, whole_rows, wildcards, with_names,
 };
-use super::tree::columns::{MergedType, NameLookup, StringType, VisibleColumns};
-use super::tree::names::{Naming, pin_names};
-use super::tree::parse::parse_stored;
-use super::tree::syntax::{last_name, name_of};
+use silt_syntax::tree::columns::{MergedType, NameLookup, StringType, VisibleColumns};
+use silt_syntax::tree::names::{Naming, pin_names};
+use silt_syntax::tree::parse::parse_stored;
+use silt_syntax::tree::syntax::{last_name, name_of};
+
+use super::common_tables;
+use super::decorrelation::MarksLateral;
+use super::session_values::SessionValues;
 use super::typing::operands::TypeNames;
 use super::typing::sides::settle_item;
 use super::typing::{instants, merged_strings, text_types};
@@ -76,18 +77,60 @@ pub struct Named {
     pub all: BTreeSet<RelationName>,
     /// Every use of a relation, which is what privileges are checked against.
     pub(crate) reads: BTreeSet<RelationRead>,
+    /// The policies that each read of a table was given, or `None` if its reader is not bound.
+    pub(crate) policies: BTreeMap<RelationRead, Option<RolePolicies>>,
+    pub(crate) hides_rows: bool,
+    /// Whether it is of the past, and a policy of today reads other tables.
+    pub(crate) reads_two_snapshots: bool,
 }
 
-/// A view that is being planned. The names in its text mean what they meant when it was made.
-struct OpenView {
-    name: RelationName,
-    bindings: BTreeMap<WrittenName, RelationName>,
+/// A view that is being planned, or a table's policies. The names in its text mean what they meant when it was made.
+pub(super) struct OpenView {
+    pub name: RelationName,
+    pub bindings: BTreeMap<WrittenName, RelationName>,
+    /// The view with whose owner's rights it reads, if not with those of the query's role.
+    pub through: Option<RelationName>,
+    /// For policies, the rows that they judge.
+    pub judged: Option<Arc<dyn TableProvider>>,
 }
+
+impl OpenView {
+    /// One of the system's own, which names no relation of a user.
+    fn unbound(name: RelationName) -> Self {
+        Self { name, bindings: BTreeMap::new(), through: None, judged: None }
+    }
+}
+
+/// A materialized view that is being planned. Its owner invokes the views under it, as a refresh does in PostgreSQL.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct OpenMaterialized {
+    name: RelationName,
+    /// Whether a view in between belongs to a role that lacks that owner's rights, and could get them by redefining its view.
+    is_under_strangers_view: bool,
+}
+
+impl OpenMaterialized {
+    /// The view that lends its owner's rights to a `security_invoker` view.
+    fn into_lender(self, invoked: &RelationName) -> Result<RelationName> {
+        if self.is_under_strangers_view {
+            let message =
+                format!("a materialized view cannot read \"{invoked}\" as its invoker through another role's view");
+            return Err(Error::unsupported(message).with_hint("Let it read the tables, or give the views one owner."));
+        }
+        Ok(self.name)
+    }
+}
+
+/// A table or view. A view may read other rows under a materialized view, so that is a part of its key.
+type RelationKey = (RelationName, Option<OpenMaterialized>);
+/// The same for a read of a table, whose policies may read such views.
+type ReadKey = (RelationRead, Option<OpenMaterialized>);
 
 /// One of PostgreSQL's catalogs, whether it has the column `tableoid`, and whether a user's view reads it.
 type CatalogKey = (RelationName, bool, bool);
 
 /// Where the planner finds the things that names refer to. This is all that it knows of the node.
+#[derive(Clone)]
 pub(crate) struct Sources<'a> {
     /// Opens the user's tables.
     pub reader: &'a TableReader,
@@ -99,26 +142,34 @@ pub(crate) struct Sources<'a> {
 
 /// Resolves the names of one query, and remembers what it has found.
 pub(crate) struct Relations<'a> {
-    sources: Sources<'a>,
+    pub(super) sources: Sources<'a>,
     pub(super) state: &'a SessionState,
-    pub(super) settings: &'a Arc<QuerySettings>,
+    pub(crate) settings: &'a Arc<QuerySettings>,
     /// It is absent if the query names no relation, since such a query takes no snapshot.
     scope: Option<&'a QueryScope>,
     pub(super) statement: Arc<StatementValues>,
-    session: SessionInputs,
-    found: RefCell<HashMap<RelationName, Arc<dyn TableProvider>>>,
+    pub(super) session: SessionInputs,
+    found: RefCell<HashMap<RelationKey, Arc<dyn TableProvider>>>,
     catalogs: RefCell<HashMap<CatalogKey, Arc<dyn TableProvider>>>,
     /// The views that could not be planned. Several passes look each name up, so trying again would double the work at each level.
-    failed: RefCell<HashMap<RelationName, Error>>,
+    failed: RefCell<HashMap<RelationKey, Error>>,
     /// The views that are being planned, outermost first.
-    open_views: RefCell<Vec<OpenView>>,
-    named: RefCell<Named>,
+    pub(super) open_views: RefCell<Vec<OpenView>>,
+    /// The materialized view under which a query of the past has met the policies of today that are being planned.
+    pub(super) materialized_above: Option<OpenMaterialized>,
+    pub(super) named: RefCell<Named>,
+    /// It is false for a query that is only described. Policies change no column.
+    pub(super) applies_policies: bool,
+    /// The tables that have been put under their policies.
+    pub(super) permitted: RefCell<BTreeMap<ReadKey, Arc<dyn TableProvider>>>,
+    /// Only while a generic plan is made.
+    pub(super) session_values: RefCell<Option<SessionValues>>,
     /// Whether the text that is being planned names the column `tableoid`, which the catalogs have only then.
     names_table_oid: Cell<bool>,
     /// Whether a `ROW` is written out. Otherwise any row is a table's, whose type a driver would not know, and so is sent as text.
     pub(super) makes_records: Cell<bool>,
     /// How many names and marks have been given to `WITH` queries.
-    numbers: Cell<usize>,
+    pub(super) numbers: Cell<usize>,
     /// The quoted literals that have been read as a `TIMESTAMPTZ`.
     pub(crate) instants: RefCell<HashSet<String>>,
 }
@@ -144,7 +195,11 @@ impl<'a> Relations<'a> {
             catalogs: RefCell::default(),
             failed: RefCell::default(),
             open_views: RefCell::default(),
+            materialized_above: None,
             named: RefCell::default(),
+            applies_policies: true,
+            permitted: RefCell::default(),
+            session_values: RefCell::default(),
             names_table_oid: Cell::new(false),
             makes_records: Cell::new(false),
             numbers: Cell::new(0),
@@ -152,8 +207,23 @@ impl<'a> Relations<'a> {
         }
     }
 
+    /// For a query that will never be run.
+    pub(crate) fn only_describing(self) -> Self {
+        Self { applies_policies: false, ..self }
+    }
+
     pub(crate) fn named(&self) -> Named {
         self.named.borrow().clone()
+    }
+
+    /// Counts a relation among those that were named, though no plan reads it.
+    pub(crate) fn note_named(&self, name: &ast::ObjectName) {
+        drop(object_name_to_table_reference(name.clone(), true).and_then(|name| self.get_table_source(name)));
+    }
+
+    /// Whether the query is one of those that a write statement runs.
+    pub(crate) fn is_in_write(&self) -> bool {
+        self.settings.statement.strong_count() > 0
     }
 
     /// Whether what was planned reads a view of the user's.
@@ -167,7 +237,7 @@ impl<'a> Relations<'a> {
         self.session.was_asked.get()
     }
 
-    pub(super) fn catalog(&self) -> Option<&'a Catalog> {
+    pub(crate) fn catalog(&self) -> Option<&'a Catalog> {
         self.scope.map(|scope| &*scope.catalog)
     }
 
@@ -177,13 +247,21 @@ impl<'a> Relations<'a> {
     }
 
     /// DataFusion's first plan of a query or a view.
-    pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
+    pub(super) fn plan(&self, query: Box<ast::Query>) -> Result<LogicalPlan> {
+        self.plan_as_shown(query).map_err(|error| {
+            let named = self.named.borrow();
+            let mut tables = named.all.iter().filter_map(|name| self.catalog()?.table_named(name));
+            tables.find_map(|table| table.explain_missing_column(&error)).unwrap_or(error)
+        })
+    }
+
+    fn plan_as_shown(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         let declared = with_names::make_unique(&mut query, &self.numbers)?;
         allow::check_size(&query)?;
         let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
         let is_view = !self.open_views.borrow().is_empty();
         // A write is checked as a whole, before it becomes queries.
-        if !is_view && self.settings.statement.strong_count() == 0 {
+        if !is_view && !self.is_in_write() {
             qualifiers::check_qualifiers(&query, &|written| self.user_name(written, self.scope?).ok()?)?;
         }
         namesakes::tell_apart(&mut query, &schema_of)?;
@@ -280,6 +358,11 @@ impl<'a> Relations<'a> {
     /// Returns what a name means. If that is a table or view of the catalog, its full name is returned too.
     fn find(&self, written: &WrittenName) -> Result<(Arc<dyn TableProvider>, Option<RelationName>)> {
         let scope = self.scope.ok_or_else(|| no_such_relation(written))?;
+        if let Some(judged) = self.open_views.borrow().last().and_then(|open| open.judged.as_ref())
+            && (&written.schema, &*written.name) == (&None, POLICY_ROW)
+        {
+            return Ok((Arc::clone(judged), None));
+        }
         let path = &self.settings.search_path;
         let system = |schema| self.system_relation(schema, &written.name, scope);
         let is_in_view = !self.open_views.borrow().is_empty();
@@ -291,11 +374,19 @@ impl<'a> Relations<'a> {
         if let Some(name) = self.user_name(written, scope)?.filter(|name| !name.is_query_history()) {
             let relation = super::hidden_shards::leave_out(self.user_relation(&name, scope)?, &name, scope)
                 .map_err(from_datafusion)?;
+            let relation = self.permitted_rows(relation, &self.read_of(name.clone()), scope)?;
             return Ok((relation, scope.catalog.names.contains_key(&name).then_some(name)));
         }
         let is_searched = |schema: &&str| written.schema.is_none() && (is_in_view || path.lists(schema));
         let relation = SYSTEM_SCHEMAS.into_iter().filter(is_searched).find_map(system);
         Ok((relation.unwrap_or_else(|| self.sequence(written, scope))?, None))
+    }
+
+    /// A read of this relation by the text that is being planned.
+    fn read_of(&self, name: RelationName) -> RelationRead {
+        let open_views = self.open_views.borrow();
+        let through = open_views.last().and_then(|view| view.through.clone());
+        RelationRead { name, through, is_named: open_views.is_empty() }
     }
 
     /// A sequence can be read like a table of one row, though not by a view.
@@ -305,7 +396,7 @@ impl<'a> Relations<'a> {
         }
         let sql = system::sequence_query(written, &scope.catalog, self.settings)?;
         let sql = sql.filter(|_| self.open_views.borrow().is_empty()).ok_or_else(|| no_such_relation(written))?;
-        self.view(OpenView { name: written.name.as_str().into(), bindings: BTreeMap::new() }, &sql).map(view_of)
+        self.view(OpenView::unbound(written.name.as_str().into()), &sql).map(view_of)
     }
 
     fn system_relation(&self, schema: &str, name: &str, scope: &QueryScope) -> Option<Result<Arc<dyn TableProvider>>> {
@@ -328,7 +419,8 @@ impl<'a> Relations<'a> {
 
     fn is_in_users_view(&self) -> bool {
         let open_views = self.open_views.borrow();
-        self.scope.is_some_and(|scope| open_views.iter().any(|open| scope.catalog.view_named(&open.name).is_some()))
+        let is_view = |name| self.catalog().is_some_and(|catalog| catalog.view_named(name).is_some());
+        open_views.iter().any(|open| open.judged.is_some() || is_view(&open.name))
     }
 
     fn catalog_view(&self, declared: &SystemRelation) -> Result<Arc<dyn TableProvider>> {
@@ -337,7 +429,7 @@ impl<'a> Relations<'a> {
         if let Some(relation) = self.catalogs.borrow().get(&key) {
             return Ok(Arc::clone(relation));
         }
-        let rows = declared.query().map(|sql| self.view(OpenView { name, bindings: BTreeMap::new() }, sql));
+        let rows = declared.query().map(|sql| self.view(OpenView::unbound(name), sql));
         let relation = view_of(declared.complete(rows.transpose()?, has_table_oid).map_err(from_datafusion)?);
         self.catalogs.borrow_mut().insert(key, Arc::clone(&relation));
         Ok(relation)
@@ -357,42 +449,87 @@ impl<'a> Relations<'a> {
 
     fn user_relation(&self, name: &RelationName, scope: &QueryScope) -> Result<Arc<dyn TableProvider>> {
         let substitute = scope.substitutes.iter().find(|(substituted, _)| substituted == name);
-        let known = substitute.map(|(_, table)| Arc::clone(table)).or_else(|| self.found.borrow().get(name).cloned());
+        let key = (name.clone(), scope.catalog.view_named(name).and_then(|_| self.open_materialized_view()));
+        let known = substitute.map(|(_, table)| Arc::clone(table)).or_else(|| self.found.borrow().get(&key).cloned());
         let relation = match (known, scope.catalog.names.get(name)) {
             (Some(relation), _) => relation,
             (None, Some(Relation::Table(id))) => SiltTable::provider(self.sources.reader, &scope.snapshot, *id)?,
             (None, Some(Relation::View(view))) => {
                 let refusal = scope.past.as_ref().and_then(|past| past.refusals.get(name));
-                if let Some(error) = refusal.or(self.failed.borrow().get(name)) {
+                if let Some(error) = refusal.or(self.failed.borrow().get(&key)) {
                     return Err(error.clone());
                 }
-                let roles = scope.present.as_ref().map(|now| [&scope.catalog.access, &now.access].map(Arc::clone));
-                let of_reader = self.session.roles_then_and_now.replace(roles);
-                let plan = self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query);
-                self.session.roles_then_and_now.replace(of_reader);
-                let plan =
-                    plan.inspect_err(|error| _ = self.failed.borrow_mut().insert(name.clone(), error.clone()))?;
+                let through = match view.is_invoker {
+                    true => self.materialized_within(name, key.1.clone()).map(|it| it.into_lender(name)).transpose()?,
+                    false => Some(name.clone()),
+                };
+                let open = OpenView { name: name.clone(), bindings: view.bindings(), through, judged: None };
+                let plan = self.with_names_of_its_time(|| self.view(open, &view.query));
+                let plan = plan.inspect_err(|error| _ = self.failed.borrow_mut().insert(key.clone(), error.clone()))?;
                 view_of(if view.hides_rows() { barriers::around(plan) } else { plan })
             }
             (None, None) => return Err(no_such_relation(name)),
         };
-        self.found.borrow_mut().insert(name.clone(), Arc::clone(&relation));
+        self.found.borrow_mut().insert(key, Arc::clone(&relation));
         self.named.borrow_mut().all.insert(name.clone());
         Ok(relation)
     }
 
+    /// The innermost materialized view that is being planned.
+    pub(super) fn open_materialized_view(&self) -> Option<OpenMaterialized> {
+        let open_views = self.open_views.borrow();
+        let views = open_views.iter().filter(|open| open.judged.is_none());
+        views.fold(self.materialized_above.clone(), |above, open| self.materialized_within(&open.name, above))
+    }
+
+    /// The same inside a view, given what it is outside.
+    fn materialized_within(&self, name: &RelationName, above: Option<OpenMaterialized>) -> Option<OpenMaterialized> {
+        // The catalog of the past has today's views as plain ones.
+        let catalog = self.scope.map(|scope| scope.past.as_ref().map_or(&scope.catalog, |past| &past.now))?;
+        let Some(view) = catalog.view_named(name) else { return above };
+        if view.is_materialized {
+            return Some(OpenMaterialized { name: name.clone(), is_under_strangers_view: false });
+        }
+        let (mut open, access) = (above?, &catalog.access);
+        open.is_under_strangers_view |=
+            !access.has_rights_of(access.relation(name).owner, access.relation(&open.name).owner);
+        Some(open)
+    }
+
+    /// Plans a user's view or policy, for which roles have the names that they had in the snapshot.
+    pub(super) fn with_names_of_its_time<T>(&self, plan: impl FnOnce() -> T) -> T {
+        let both = |scope: &QueryScope| Some([&scope.catalog.access, &scope.present.as_ref()?.access].map(Arc::clone));
+        let of_reader = self.session.roles_then_and_now.replace(self.scope.and_then(both));
+        let plan = plan();
+        self.session.roles_then_and_now.replace(of_reader);
+        plan
+    }
+
     fn view(&self, view: OpenView, sql: &str) -> Result<LogicalPlan> {
-        let name = view.name.clone();
-        if self.open_views.borrow().len() >= MAX_VIEW_DEPTH
-            || self.open_views.borrow().iter().any(|open| open.name == name)
-        {
-            return Err(Error::invalid(SqlState::TOO_COMPLEX, format!("view \"{name}\" is recursive, or too deep")));
+        let is_in_policy = self.open_views.borrow().iter().any(|open| open.judged.is_some());
+        if self.open_views.borrow().iter().any(|open| open.name == view.name) {
+            let state = if is_in_policy { SqlState::INVALID_OBJECT_DEFINITION } else { SqlState::TOO_COMPLEX };
+            return Err(Error::invalid(state, format!("view \"{}\" is recursive", view.name)));
+        }
+        #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
+        self.stored_query(view, sql, parse_stored(sql).and_then(query_of).map(|(query, _)| query))
+    }
+
+    /// `sql` is the text of a view's `query`.
+    pub(super) fn stored_query(
+        &self,
+        view: OpenView,
+        sql: &str,
+        query: Result<Box<ast::Query>>,
+    ) -> Result<LogicalPlan> {
+        let (name, kind) = (view.name.clone(), if view.judged.is_some() { "a policy of" } else { "view" });
+        if self.open_views.borrow().len() >= MAX_VIEW_DEPTH {
+            return Err(Error::invalid(SqlState::TOO_COMPLEX, format!("{kind} \"{name}\" is recursive, or too deep")));
         }
         self.open_views.borrow_mut().push(view);
         // The columns of a view must not depend on who reads it.
         let reader_names_table_oid = self.names_table_oid.replace(false);
-        #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
-        let plan = parse_stored(sql).and_then(query_of).and_then(|(mut query, _)| {
+        let plan = query.and_then(|mut query| {
             check_stored_dates(&*query, &self.settings.time_zone)?;
             pin_names(&mut query, Naming::Stored);
             self.bind_regclass_names(&mut query)?;
@@ -401,7 +538,7 @@ impl<'a> Relations<'a> {
         });
         self.open_views.borrow_mut().pop();
         self.names_table_oid.set(reader_names_table_oid);
-        let plan = plan.map_err(|error| error.context(format_args!("view \"{name}\"")))?;
+        let plan = plan.map_err(|error| error.context(format_args!("{kind} \"{name}\"")))?;
         allow::check(&plan)?;
         Ok(plan)
     }
@@ -426,7 +563,7 @@ impl<'a> Relations<'a> {
         if self.instants.borrow().is_empty() {
             return Ok(());
         }
-        for (name, relation) in self.found.borrow().clone() {
+        for ((name, _), relation) in self.found.borrow().clone() {
             let Some(view) = self.catalog().and_then(|catalog| catalog.view_named(&name)) else { continue };
             let Some(plan) = relation.get_logical_plan().filter(|_| self.local_instant_in(&view.query).is_some())
             else {
@@ -473,7 +610,7 @@ impl<'a> Relations<'a> {
     }
 }
 
-fn view_of(plan: LogicalPlan) -> Arc<dyn TableProvider> {
+pub(super) fn view_of(plan: LogicalPlan) -> Arc<dyn TableProvider> {
     Arc::new(ViewTable::new(plan, None))
 }
 
@@ -576,12 +713,11 @@ impl ContextProvider for Relations<'_> {
         let (table, full_name) = self.find(&written).map_err(to_datafusion)?;
         // This is the only way for a relation to get into a plan.
         if let Some(name) = full_name {
-            let through = self.open_views.borrow().last().map(|view| view.name.clone());
-            let mut named = self.named.borrow_mut();
-            if through.is_none() {
-                named.directly.insert(written, name.clone());
+            let (read, mut named) = (self.read_of(name), self.named.borrow_mut());
+            if read.is_named {
+                named.directly.insert(written, read.name.clone());
             }
-            named.reads.insert(RelationRead { name, through });
+            named.reads.insert(read);
         }
         let redrawn = table.get_logical_plan().map(|view| common_tables::for_another_reading(&view, &self.numbers));
         Ok(provider_as_source(redrawn.transpose()?.flatten().map_or(table, view_of)))

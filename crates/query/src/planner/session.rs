@@ -9,6 +9,7 @@ use datafusion::prelude::SessionConfig;
 use silt_exec::runtime::sessions::PlannerHooks;
 use silt_exec::settings::QuerySettings;
 
+use super::first_rows::FirstRowsRule;
 use super::rewrites::RewriteOptions;
 use super::workarounds::{self, optimiser, physical};
 use super::{ListedOperators, Operators};
@@ -31,7 +32,7 @@ fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
         .with_config(config)
         .with_runtime_env(runtime)
         .with_expr_planners(planners)
-        .with_optimizer_rules(optimiser::rules())
+        .with_optimizer_rules([Arc::new(FirstRowsRule) as _].into_iter().chain(optimiser::rules()).collect())
         .with_physical_optimizer_rules(physical::rules())
 }
 

@@ -22,7 +22,7 @@ use super::regclass::visit_regclass_names;
 pub(crate) struct StoredParser {
     /// It is given the view's bindings, so that it can tell renamed tables from their namesakes.
     pub parse: fn(&str, &BTreeMap<WrittenName, RelationName>) -> Result<Statement>,
-    /// Another text for a view that must not be shown to need a primary key.
+    /// Another text for a view that needs a primary key, since a dump adds keys last.
     pub without_keys: fn(&View, &Catalog) -> Option<String>,
 }
 
@@ -48,11 +48,15 @@ fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> Strin
     };
     let printed = parse(&view.query, view.bindings()).and_then(|mut query| {
         visit_regclass_names(&mut query, |written| misleading.get(&written).cloned());
-        let _ =
-            walk_mut(&mut query, &mut PresentNames { misleading, bindings: view.bindings(), with_clauses: Vec::new() });
+        give_present_names(&mut query, view, misleading);
         print(query, |sql: &str| parse(sql, BTreeMap::new()))
     });
     printed.unwrap_or_else(|_| view.query.clone())
+}
+
+/// Writes the full names of the relations that these names of a view's query mean.
+pub(super) fn give_present_names(query: &mut ast::Query, view: &View, misleading: BTreeMap<WrittenName, RelationName>) {
+    let _ = walk_mut(query, &mut PresentNames { misleading, bindings: view.bindings(), with_clauses: Vec::new() });
 }
 
 struct PresentNames {

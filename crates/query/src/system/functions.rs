@@ -150,6 +150,10 @@ pub(crate) fn function(
         "pg_has_role" => {
             inquiry(name, 2, asked, |moment, role, group, right| has_role(moment, role, group, right).map(Some))
         }
+        "row_security_active" => inquiry(name, 1, asked, |AskedAt { names: context, .. }, role, table, _| {
+            let relation = context.relation(context.oid_of(table).ok_or_else(|| no_such_relation(table))?);
+            Ok(Some(matches!(relation, Some(ListedRelation::Table(table)) if context.catalog.is_bound(role, &table))))
+        }),
         "acldefault" => {
             let returns =
                 |types: &[&DataType]| (types.len() == 2).then(|| DataType::new_list(DataType::Utf8View, true));
@@ -311,7 +315,7 @@ fn serial_sequences(call: &Call, context: &NameContext) -> Result<ArrayRef> {
             Error::invalid(SqlState::UNDEFINED_COLUMN, message)
         })?;
         let name = table.sequence_name(column);
-        Ok(context.catalog.owns_sequence(column).then(|| [name.schema(), name.name()].map(quoted).join(".")))
+        Ok(column.counter().map(|_| [name.schema(), name.name()].map(quoted).join(".")))
     });
     Ok(Arc::new(names.collect::<Result<StringViewArray>>()?))
 }

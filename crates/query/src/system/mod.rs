@@ -11,6 +11,7 @@ mod functions;
 mod long_names;
 mod names;
 mod objects;
+mod policies;
 mod regclass;
 mod roles;
 mod routines;
@@ -23,10 +24,10 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use silt_core::access::Privileges;
-use silt_core::catalog::{Catalog, Member, View};
+use silt_core::catalog::{Catalog, Member};
 use silt_core::names::WrittenName;
 use silt_core::settings::ReportedSetting;
-use silt_core::{NodeName, RelationName, Result};
+use silt_core::{NodeName, Result};
 use silt_delta::DeltaClient;
 use silt_exec::activity::RunningQuery;
 use silt_exec::settings::QuerySettings;
@@ -38,15 +39,16 @@ pub(crate) use self::catalogs::{SystemRelation, TABLE_OID_COLUMN, catalog};
 pub(crate) use self::definitions::StoredParser;
 pub(crate) use self::functions::{function, looks_up_names};
 use self::names::{ListedRelation, NameContext};
+pub(crate) use self::policies::condition_with_full_names;
+pub(crate) use self::regclass::relation_operand;
 pub use self::regclass::visit_regclass_names;
-pub(crate) use self::regclass::{relation_argument, relation_operand};
-pub(crate) use self::roles::{changed_since, check_rights_shown, former_role_name};
+pub(crate) use self::roles::check_rights_shown;
 pub use self::source::{Cell, RowSource, SuppliedTable, SystemRow};
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
 pub(crate) use self::view_columns::ViewColumns;
 use crate::request::{Query, QueryDescription};
 use silt_sql::catalog_types as types;
-pub(crate) use silt_sql::catalog_types::{OID_ALIASES, SystemType};
+pub(crate) use silt_sql::catalog_types::SystemType;
 
 /// Asks a node for its settings. The list is empty if the node does not answer soon.
 pub type FetchSettings = Box<dyn Fn(&Member) -> BoxFuture<'static, Vec<ReportedSetting>> + Send + Sync>;
@@ -74,9 +76,6 @@ pub(crate) trait Introspection: Send + Sync {
     fn rollups(&self) -> &Rollups;
 
     fn view_columns(&self) -> &ViewColumns;
-
-    /// The tables whose primary keys a view relies on, to select columns that it does not group by.
-    fn needed_keys(&self, view: &View, catalog: &Catalog) -> Vec<RelationName>;
 }
 
 /// If the name is that of a sequence, the query that gives its one row. It needs the right to read the sequence's table.
@@ -88,6 +87,8 @@ pub(crate) fn sequence_query(
     let found = NameContext::new(Arc::clone(catalog), settings).resolve(name);
     let Some(sequence @ ListedRelation::Sequence(..)) = found else { return Ok(None) };
     catalog.access.check_named(settings.role, &sequence.guarded_by(), Privileges::SELECT)?;
+    // Its last value would tell how many rows there are.
+    catalog.table_named(sequence.guarded_by()).map_or(Ok(()), |table| catalog.check_unbound(settings.role, table))?;
     Ok(Some(format!(
         "SELECT last_value, 0::bigint AS log_cnt, is_called FROM silt.sequences WHERE oid = {}",
         sequence.oid()

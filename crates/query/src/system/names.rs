@@ -50,7 +50,7 @@ fn view_oid(name: &RelationName, view: &View) -> i64 {
 
 /// The OID of the sequence of the table's column at `index`.
 pub(super) fn sequence_oid(table: &Table, index: usize) -> i64 {
-    let earlier = table.schema.columns[..index].iter().filter(|column| column.sequence().is_some()).count();
+    let earlier = table.schema.columns[..index].iter().filter(|column| column.counter().is_some()).count();
     FIRST_SEQUENCE_OID + (i64::from(table.id.0) * MAX_LISTED_SEQUENCES as i64 + earlier as i64) % OIDS_OF_A_KIND
 }
 
@@ -64,6 +64,11 @@ pub(super) fn constraint_oid(table: &Table, index: usize) -> i64 {
     FIRST_SCHEMA_OID + (i64::from(table.id.0) * 2048 + index as i64) % (3 * OIDS_OF_A_KIND)
 }
 
+/// The OID of one of a table's policies, which need only differ from those of other policies.
+pub(super) fn policy_oid(table: &Table, index: usize) -> i64 {
+    FIRST_OID + (i64::from(table.id.0) * 10_000 + index as i64) % (3 * OIDS_OF_A_KIND)
+}
+
 /// A name as SQL, in quotes if it needs them.
 pub(super) fn quoted(name: &str) -> String {
     quote_identifier(name).into_owned()
@@ -75,8 +80,8 @@ pub(super) enum ListedRelation {
     Table(Arc<Table>),
     /// A table's primary key, which PostgreSQL lists as an index.
     Key(Arc<Table>),
-    /// The sequence of the table's column at this index.
-    Sequence(Arc<Table>, usize),
+    /// The sequence of the table's column at this index, and the name under which it is listed.
+    Sequence(Arc<Table>, usize, RelationName),
     View(RelationName, Arc<View>),
     System(&'static SystemRelation),
 }
@@ -93,16 +98,18 @@ impl ListedRelation {
     /// The key and the sequences of a table.
     fn parts_of<'a>(table: &'a Arc<Table>, catalog: &'a Catalog) -> impl Iterator<Item = Self> {
         let key = (!table.schema.has_hidden_key()).then(|| Self::Key(Arc::clone(table)));
-        let numbered = table.schema.columns.iter().positions(|column| column.sequence().is_some());
-        let owned = numbered.take(MAX_LISTED_SEQUENCES).filter(|&at| catalog.owns_sequence(&table.schema.columns[at]));
-        key.into_iter().chain(owned.map(|index| Self::Sequence(Arc::clone(table), index)))
+        let numbered = table.schema.columns.iter().positions(|column| column.counter().is_some());
+        let owned =
+            numbered.take(MAX_LISTED_SEQUENCES).filter(|&at| catalog.owns_sequence(table, &table.schema.columns[at]));
+        let name = |index: usize| catalog.listed_sequence_name(table, &table.schema.columns[index]);
+        key.into_iter().chain(owned.map(move |index| Self::Sequence(Arc::clone(table), index, name(index))))
     }
 
     pub fn oid(&self) -> i64 {
         match self {
             Self::Table(table) => table_oid(table.id),
             Self::Key(table) => table_oid(table.id) + 1,
-            Self::Sequence(table, index) => sequence_oid(table, *index),
+            Self::Sequence(table, index, _) => sequence_oid(table, *index),
             Self::View(name, view) => view_oid(name, view),
             Self::System(system) => system.oid,
         }
@@ -112,8 +119,7 @@ impl ListedRelation {
         match self {
             Self::Table(table) => table.name.clone(),
             Self::Key(table) => RelationName::new(table.name.schema(), table.key_name().unwrap_or_default()),
-            Self::Sequence(table, index) => table.sequence_name(&table.schema.columns[*index]),
-            Self::View(name, _) => name.clone(),
+            Self::Sequence(.., name) | Self::View(name, _) => name.clone(),
             Self::System(system) => RelationName::new(system.schema, system.name),
         }
     }
@@ -131,7 +137,7 @@ impl ListedRelation {
     /// The user's table that it is, or is a part of.
     pub fn table(&self) -> Option<&Arc<Table>> {
         match self {
-            Self::Table(table) | Self::Key(table) | Self::Sequence(table, _) => Some(table),
+            Self::Table(table) | Self::Key(table) | Self::Sequence(table, ..) => Some(table),
             Self::View(..) | Self::System(_) => None,
         }
     }
@@ -230,8 +236,14 @@ impl NameContext {
                     in_schema.take_while(|it| it.schema() == schema).filter_map(|it| self.catalog.table_named(it));
                 tables.flat_map(|table| ListedRelation::parts_of(table, &self.catalog)).find(|part| part.name() == name)
             };
+            // A counter is listed under one name, but the name of each column's sequence finds it.
+            let shared = || {
+                let (table, column) = self.catalog.columns_with_sequence(&name).next()?;
+                let (owner, column) = self.catalog.shown_owner(table, column)?;
+                self.relation(sequence_oid(owner, owner.schema.index_of(column.id)?))
+            };
             let system = catalog(schema, &written.name).map(ListedRelation::System);
-            system.or_else(|| ListedRelation::named(&self.catalog, &name)).or_else(part)
+            system.or_else(|| ListedRelation::named(&self.catalog, &name)).or_else(part).or_else(shared)
         })
     }
 

@@ -49,7 +49,9 @@ impl RowSource {
                 ListedRelation::Table(table) => (key, options) = (key_positions(table), self.options(table)),
                 ListedRelation::Key(table) => key = key_positions(table),
                 ListedRelation::View(_, view) => {
-                    options = view.is_barrier.then(|| "{security_barrier=true}".to_owned());
+                    let set = [(view.is_barrier, "security_barrier=true"), (view.is_invoker, "security_invoker=true")];
+                    let set = set.into_iter().filter(|(is_set, _)| *is_set).map(|(_, option)| option).join(",");
+                    options = (!set.is_empty()).then(|| format!("{{{set}}}"));
                     definition =
                         self.needs("definition").then(|| view_definition(view, &names, self.node.stored_parser()));
                 }
@@ -58,6 +60,7 @@ impl RowSource {
             let (owner, acl) = owner_and_acl(self.access(), &Object::Relation(relation.guarded_by()));
             let acl = acl.filter(|_| matches!(relation, ListedRelation::Table(_) | ListedRelation::View(..)));
             let width = if self.needs("columns") { self.columns_of(&relation, &names).await.len() } else { 0 };
+            let security = if let ListedRelation::Table(table) = &relation { Some(&table.row_security) } else { None };
             rows.push(row![
                 oid,
                 name.name(),
@@ -74,7 +77,9 @@ impl RowSource {
                 width as u64,
                 self.may_use(&relation),
                 relation.table().and_then(|table| self.estimated_rows(table)),
-                checks as u64
+                checks as u64,
+                security.is_some_and(|it| it.is_enabled),
+                security.is_some_and(|it| it.is_forced)
             ]);
         }
         Ok(rows)
@@ -109,7 +114,8 @@ impl RowSource {
         let version = schema.version_column.map(|id| option("version_column", &[id]));
         // A dump would otherwise create the table with no key, which a version needs.
         let key = version.is_some().then(|| option("primary_key", &schema.key));
-        let options = order.into_iter().chain(version).chain(key).collect_vec();
+        let ttl = schema.ttl.iter().flat_map(|ttl| [format!("ttl={}", ttl.age), option("ttl_column", &[ttl.column])]);
+        let options = order.into_iter().chain(version).chain(key).chain(ttl).collect_vec();
         (self.settings.list_table_options && !options.is_empty()).then(|| array_text(options))
     }
 
@@ -199,7 +205,7 @@ impl RowSource {
                     is_required: !column.nullable,
                     default: default_text(table, column, names),
                     key_position: table.schema.key.iter().position(|&id| id == column.id).map(|at| at as u64 + 1),
-                    identity: column.sequence().and_then(|sequence| identity(sequence.kind)),
+                    identity: column.counter().and_then(|pointer| identity(pointer.kind)),
                     ..stored(column)
                 };
                 table.schema.visible_columns().iter().map(listed).collect()
@@ -240,14 +246,15 @@ impl RowSource {
     pub(super) async fn sequences(&self) -> Result<Vec<SystemRow>> {
         let names = self.names();
         let rows = names.relations().filter_map(|relation| {
-            let ListedRelation::Sequence(table, index) = &relation else { return None };
+            let ListedRelation::Sequence(table, index, _) = &relation else { return None };
             let (name, column) = (relation.name(), &table.schema.columns[*index]);
-            let sequence = column.sequence()?;
-            let reserved = table.reserved.get(&sequence.id).copied().unwrap_or(0);
-            let is_called = reserved > 0 || sequence.first != sequence.start.into();
-            let last = sequence.first + (i128::from(reserved) - i128::from(is_called)) * i128::from(sequence.increment);
-            let is_early = if sequence.increment > 0 { last < sequence.min.into() } else { last > sequence.max.into() };
-            let last = last.clamp(sequence.min.into(), sequence.max.into()) as i64;
+            let (kind, counter) = (column.counter()?.kind, names.catalog.counter_of(column)?);
+            let ty = if kind == SequenceKind::Serial { counter.ty } else { column.ty };
+            let (min, max) = counter.limits_for(ty);
+            let is_called = counter.next != counter.start.into();
+            let last = counter.next - i128::from(is_called) * i128::from(counter.increment);
+            let is_early = if counter.increment > 0 { last < min.into() } else { last > max.into() };
+            let last = last.min(max.into()).max(min.into()) as i64;
             let may_read = self.sees_stats_of(table.id);
             Some(row![
                 relation.oid(),
@@ -255,12 +262,12 @@ impl RowSource {
                 name.name(),
                 table_oid(table.id),
                 *index as u64 + 1,
-                PgType::from(column.ty).oid(),
-                identity(sequence.kind),
-                sequence.start,
-                sequence.increment,
-                sequence.min,
-                sequence.max,
+                PgType::from(ty).oid(),
+                identity(kind),
+                counter.start,
+                counter.increment,
+                min,
+                max,
                 may_read.then_some(last),
                 may_read.then_some(is_called && !is_early)
             ])
@@ -292,8 +299,9 @@ impl RowSource {
                         }
                         let its_default = (default, default_oid(oid, index as i64 + 1));
                         add(its_default, (class, oid), index + 1, "a");
-                        let (owner, numbered) = names.catalog.lender_of(column).unwrap_or((table, column));
-                        if let Some(index) = numbered.sequence().and(owner.schema.index_of(numbered.id)) {
+                        if let Some((owner, numbered)) = names.catalog.shown_owner(table, column)
+                            && let Some(index) = owner.schema.index_of(numbered.id)
+                        {
                             add(its_default, (class, sequence_oid(owner, index)), 0, "n");
                         }
                     }
@@ -304,19 +312,14 @@ impl RowSource {
                         add((constraint, oid), (class, table_oid(table.id)), index + 1, "a");
                     }
                 }
-                ListedRelation::Sequence(table, index) => {
-                    let is_identity =
-                        table.schema.columns[*index].sequence().and_then(|it| identity(it.kind)).is_some();
+                ListedRelation::Sequence(table, index, _) => {
+                    let is_identity = table.schema.columns[*index].counter().and_then(|it| identity(it.kind)).is_some();
                     add((class, oid), (class, table_oid(table.id)), index + 1, if is_identity { "i" } else { "a" });
                 }
                 ListedRelation::View(_, view) => {
                     add((rule, oid), (class, oid), 0, "i");
                     for used in view.depends_on.iter().filter_map(|name| ListedRelation::named(&names.catalog, name)) {
                         add((rule, oid), (class, used.oid()), 0, "n");
-                    }
-                    let keyed = self.node.needed_keys(view, &names.catalog);
-                    for table in keyed.iter().filter_map(|name| names.catalog.table_named(name)) {
-                        add((rule, oid), (constraint, ListedRelation::Key(Arc::clone(table)).oid()), 0, "n");
                     }
                 }
                 ListedRelation::System(system) if system.schema == "silt" => {
@@ -368,11 +371,12 @@ fn default_text(table: &Table, column: &Column, names: &NameContext) -> Option<S
     let literal = |text: &str| format!("'{}'", text.replace('\'', "''"));
     match &column.default {
         ColumnDefault::Expression(sql) => Some(sql.clone()),
-        ColumnDefault::Sequence(sequence) => {
-            let lent = names.catalog.lender_of(column).map(|(lender, lent)| lender.sequence_name(lent));
-            let name = names.shortest_name(&lent.unwrap_or_else(|| table.sequence_name(column)));
-            (sequence.kind == SequenceKind::Serial).then(|| format!("nextval({}::regclass)", literal(&name)))
+        ColumnDefault::Counter(pointer) if pointer.kind == SequenceKind::Serial => {
+            let (owner, numbered) = names.catalog.shown_owner(table, column)?;
+            let name = names.shortest_name(&names.catalog.listed_sequence_name(owner, numbered));
+            Some(format!("nextval({}::regclass)", literal(&name)))
         }
+        ColumnDefault::Counter(_) | ColumnDefault::OldSequence(_) => None,
         ColumnDefault::Constant(silt_core::Value::Null) => None,
         // A restored column must be able to give it its own scale again.
         ColumnDefault::Constant(silt_core::Value::Decimal(_))

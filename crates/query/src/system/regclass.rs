@@ -3,35 +3,13 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, Query, Value,
-};
+use datafusion::sql::sqlparser::ast::{DataType, Expr, Query, Value};
 use silt_core::RelationName;
 use silt_core::names::{WrittenName, quoted_in_full, split_names};
 use silt_sql::walk::walk_expressions_mut;
+use silt_syntax::tree::relation_arguments::{SIZES, is_named, relation_argument};
 
 use super::catalogs::catalog;
-
-/// The functions whose first argument is a `regclass`.
-const SIZES: [&str; 4] = ["pg_relation_size", "pg_table_size", "pg_total_relation_size", "pg_indexes_size"];
-
-/// The argument of a catalog function that is the name or the OID of a relation.
-pub(crate) fn relation_argument(call: &mut Function) -> Option<&mut Expr> {
-    let FunctionArguments::List(list) = &mut call.args else { return None };
-    let is_any = |names: &[&str]| names.iter().any(|name| is_named(&call.name, name));
-    let position = if is_any(&SIZES) || is_any(&["pg_get_viewdef", "pg_get_serial_sequence"]) {
-        0
-    } else if is_any(&["has_table_privilege", "has_any_column_privilege", "has_sequence_privilege"]) {
-        list.args.len().checked_sub(2)?
-    } else {
-        list.args.len().checked_sub(3).filter(|_| is_any(&["has_column_privilege"]))?
-    };
-    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = list.args.get_mut(position)? {
-        Some(value)
-    } else {
-        None
-    }
-}
 
 /// The operand of a cast to `regclass`, or the [argument](relation_argument) of a call.
 pub(crate) fn relation_operand(expr: &mut Expr) -> Option<&mut Expr> {
@@ -66,8 +44,4 @@ fn is_system(written: &WrittenName) -> bool {
 
 fn is_regclass(ty: &DataType) -> bool {
     *ty == DataType::Regclass || matches!(ty, DataType::Custom(name, _) if is_named(name, "regclass"))
-}
-
-fn is_named(name: &ObjectName, wanted: &str) -> bool {
-    name.0.last().and_then(|part| part.as_ident()).is_some_and(|it| it.value.eq_ignore_ascii_case(wanted))
 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::ScalarUDF;
-use silt_core::access::{Access, Acl, Object, Privileges, RoleId, denied};
+use silt_core::access::{Access, Acl, Object, Privileges, RoleId};
 use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_exec::settings::QuerySettings;
 use silt_sql::functions::{Call, Function, Nulls};
+use silt_syntax::former_roles::{changed_since, former_role_name};
 
 use super::names::NameContext;
 
@@ -61,20 +62,6 @@ impl Asked {
         let has = ask(present, snapshot).ok().flatten().unwrap_or(had && is_unrevoked);
         if *is_in_view && had != has { Err(changed_since()) } else { Ok(then.map(|had| had && has)) }
     }
-}
-
-/// A view may hide rows from those who have a right as well as from those who lack it, so neither answer is safe.
-pub(crate) fn changed_since() -> Error {
-    denied("permission denied: a view asks about a role or a right that has changed since the snapshot")
-}
-
-/// What the role that has this name now was called in an older snapshot, whose rows and catalogs know it only so.
-pub(crate) fn former_role_name(name: &str, then: &Access, now: &Access) -> Result<String> {
-    let Some((role, _)) = now.find(name) else { return Ok(name.to_owned()) };
-    let former = then.name_of(role).unwrap_or(name);
-    // The past lists a later reader too, under the name that it has today.
-    let was_anothers = then.roles.iter().any(|(other, it)| *other != role && it.name == former);
-    if was_anothers { Err(changed_since()) } else { Ok(former.to_owned()) }
 }
 
 /// Refuses a user's view the table `silt.<table>` of an older snapshot, if that would now say something else of the reader's rights.

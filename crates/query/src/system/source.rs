@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use futures::future::BoxFuture;
 use silt_core::access::{Access, Privileges, RoleId};
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{COPIES_SCHEMA, Catalog, Table};
 use silt_core::{RelationName, Result, TableId};
 use silt_exec::settings::QuerySettings;
 
@@ -143,7 +143,15 @@ impl RowSource {
 }
 
 /// Whether a role may see a table's sizes and files.
-pub(super) fn shows_stats(Catalog { access, tables, .. }: &Catalog, role: RoleId, table: TableId) -> bool {
-    access.has_rights_of(role, RoleId::READ_ALL_STATS)
-        || tables.get(&table).is_some_and(|table| access.has(role, access.relation(&table.name), Privileges::SELECT))
+pub(super) fn shows_stats(catalog: &Catalog, role: RoleId, table: TableId) -> bool {
+    catalog.access.has_rights_of(role, RoleId::READ_ALL_STATS)
+        || catalog.tables.get(&table).is_some_and(|table| may_read_every_row(catalog, role, table))
+}
+
+/// A source's unfinished copy gets its policies only when it takes its mirror's place.
+pub(super) fn may_read_every_row(catalog: &Catalog, role: RoleId, table: &Table) -> bool {
+    let access = &catalog.access;
+    access.has(role, access.relation(&table.name), Privileges::SELECT)
+        && !catalog.is_bound(role, table)
+        && (table.name.schema() != COPIES_SCHEMA || access.bypasses_policies(role))
 }

@@ -30,15 +30,16 @@ use super::Introspection;
 use super::catalogs::SystemRelation;
 use super::names::table_oid;
 use super::routines::ROUTINES;
-use super::source::{Cell, RowSource, SystemRow, row};
+use super::source::{Cell, RowSource, SystemRow, may_read_every_row, row};
 use super::types::{TYPES, held_as};
 use crate::request::QueryScope;
 
-type Fill = for<'a> fn(&'a RowSource) -> BoxFuture<'a, Result<Vec<SystemRow>>>;
+type RowFiller = for<'a> fn(&'a RowSource) -> BoxFuture<'a, Result<Vec<SystemRow>>>;
 
-fn fill_of(table: &str) -> Fill {
+fn fill_of(table: &str) -> RowFiller {
     match table {
         "nodes" => |source| source.nodes().boxed(),
+        "log_runs" => |source| source.log_runs().boxed(),
         "tables" => |source| source.tables().boxed(),
         "tablets" => |source| source.tablets().boxed(),
         "files" => |source| source.files().boxed(),
@@ -65,6 +66,7 @@ fn fill_of(table: &str) -> Fill {
         "sequences" => |source| source.sequences().boxed(),
         "dependencies" => |source| source.dependencies().boxed(),
         "constraints" => |source| source.constraints().boxed(),
+        "policies" => |source| source.policies().boxed(),
         "databases" => |source| source.databases().boxed(),
         "types" => |_| async { Ok(types()) }.boxed(),
         "routines" => |_| async { Ok(routines()) }.boxed(),
@@ -90,8 +92,18 @@ pub(crate) fn table(
 /// Whether it is one of the system tables that ask other nodes, so that two scans of it in one query may differ. The others are
 /// made from the query's snapshot.
 pub(crate) fn shows_the_present(table: &dyn TableProvider) -> bool {
-    const ASKING: &[&str] =
-        &["loads", "metrics", "node_settings", "nodes", "queries", "rollups", "sessions", "sources", "tables"];
+    const ASKING: &[&str] = &[
+        "loads",
+        "log_runs",
+        "metrics",
+        "node_settings",
+        "nodes",
+        "queries",
+        "rollups",
+        "sessions",
+        "sources",
+        "tables",
+    ];
     table.downcast_ref::<SystemTable>().is_some_and(|table| ASKING.contains(&table.name))
 }
 
@@ -261,7 +273,8 @@ impl RowSource {
                 role.can_create_roles,
                 role.inherits,
                 connections,
-                seconds
+                seconds,
+                role.bypasses_policies
             ]
         });
         Ok(rows.collect())
@@ -311,6 +324,11 @@ impl RowSource {
         Ok(rows.collect())
     }
 
+    async fn log_runs(&self) -> Result<Vec<SystemRow>> {
+        let reports = self.node.log().reports().await?.members;
+        Ok(reports.iter().filter_map(|it| Some(row![it.member.name.as_str(), it.run?])).collect())
+    }
+
     /// A figure that depends on a tablet whose replicas are all away is null, not too low.
     async fn tables(&self) -> Result<Vec<SystemRow>> {
         let catalog = self.stored();
@@ -330,12 +348,14 @@ impl RowSource {
             let counts = catalog.tablets_of(table).map(|tablet| counts(tablet)).collect_vec();
             let [live, dead, delta_bytes] =
                 [0, 1, 2].map(|n| counts.iter().map(|c| Some((*c)?[n])).sum::<Option<u64>>());
-            let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values()).filter(|file| file.rows > 0);
+            let files =
+                || catalog.tablets_of(table).flat_map(|tablet| tablet.files.values()).filter(|file| file.rows > 0);
+            let unsorted = files().filter(|file| !file.is_sorted_for(&table.schema)).count() as u64;
             let (base_bytes, files) =
-                files.fold((0, 0_u64), |(bytes, count), file| (bytes + file.size_bytes(), count + 1));
+                files().fold((0, 0_u64), |(bytes, count), file| (bytes + file.size_bytes(), count + 1));
             let tablets = table.tablets.len() as u64;
             let (name, oid) = (&table.name, table_oid(table.id));
-            row![name.name(), live, dead, delta_bytes, base_bytes, files, tablets, name.schema(), oid]
+            row![name.name(), live, dead, delta_bytes, base_bytes, files, tablets, name.schema(), oid, unsorted]
         });
         Ok(rows.collect())
     }
@@ -389,23 +409,20 @@ impl RowSource {
                     none,
                     none,
                     none,
+                    none,
+                    none,
                     none
                 ]
             };
             (self.sees_work_of(role) && !name.starts_with(DatabaseSource::POSITION_PREFIX)).then(row)
         });
         let databases = self.stored().sources.by_task.values().filter(|_| self.sees_work_of(RoleId::ADMIN));
-        let reports = if self.stored().sources.by_task.is_empty() {
-            Vec::new()
-        } else {
-            self.node.log().reports().await?.members
-        };
+        let reports =
+            if self.stored().sources.by_task.is_empty() { None } else { Some(self.node.log().reports().await?) };
         let now_micros = self.settings.now_micros.unwrap_or_else(|| chrono::Utc::now().timestamp_micros());
         let databases = databases.map(|source| {
             let node = self.stored().tasks.by_id.get(&source.task).and_then(|task| task.node.as_ref());
-            let mut told = reports.iter().filter(|it| Some(&it.member.name) == node).flat_map(|it| &it.mirrors);
-            let mut told = told.find(|(task, _)| *task == source.task).map(|(_, told)| *told).unwrap_or_default();
-            told.current_at = told.current_at.max(source.current_at);
+            let told = reports.as_ref().map(|it| it.progress_of(source, self.stored())).unwrap_or_default();
             let (name, role) = (source.position_name(), self.access().name_of(RoleId::ADMIN));
             let progress = sources.iter().find(|it| it.name == name);
             let (position, saved) = progress.map(|it| (it.sequence, it.checkpointed_sequence)).unzip();
@@ -419,7 +436,9 @@ impl RowSource {
                 source.error.as_deref(),
                 told.lag_seconds(now_micros),
                 source.shown_rows_copied(told.rows_copied),
-                node.map(|node| node.as_str())
+                node.map(|node| node.as_str()),
+                self.stored().held_columns_of(source).as_deref(),
+                source.answers().as_deref()
             ]
         });
         Ok(rows.chain(databases).collect())
@@ -520,10 +539,10 @@ impl RowSource {
         Ok(rows.chain(own).collect())
     }
 
-    fn may_read(&self, Catalog { tables, access, .. }: &Catalog, table: TableId) -> bool {
-        tables.get(&table).is_some_and(|table| {
-            access.check_schema(self.settings.role, table.name.schema(), Privileges::USAGE).is_ok()
-                && access.has(self.settings.role, access.relation(&table.name), Privileges::SELECT)
+    fn may_read(&self, catalog: &Catalog, table: TableId) -> bool {
+        catalog.tables.get(&table).is_some_and(|table| {
+            catalog.access.check_schema(self.settings.role, table.name.schema(), Privileges::USAGE).is_ok()
+                && may_read_every_row(catalog, self.settings.role, table)
         })
     }
 

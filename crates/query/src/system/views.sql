@@ -16,7 +16,8 @@ SELECT oid, name AS relname, schema_oid AS relnamespace, owner_oid AS relowner,
        kind = 'table' AND key IS NOT NULL AS relhasindex, CASE WHEN temporary THEN 't' ELSE 'p' END AS relpersistence,
        CASE kind WHEN 'table' THEN 'r' WHEN 'key' THEN 'i' WHEN 'sequence' THEN 'S' WHEN 'view' THEN 'v' ELSE 'm' END AS relkind,
        "columns" AS relnatts, checks AS relchecks, kind IN ('view', 'materialized view') AS relhasrules, true AS relispopulated,
-       CASE WHEN kind IN ('table', 'materialized view') THEN 'd' ELSE 'n' END AS relreplident, acl::text[] AS relacl, options::text[] AS reloptions
+       CASE WHEN kind IN ('table', 'materialized view') THEN 'd' ELSE 'n' END AS relreplident, acl::text[] AS relacl, options::text[] AS reloptions,
+       row_security AS relrowsecurity, forces_row_security AS relforcerowsecurity
 FROM silt.relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
@@ -47,6 +48,17 @@ FROM silt.relations WHERE kind = 'key'
 UNION ALL
 SELECT oid, name, schema_oid, 'c', validated, table_oid, 0, ' ', ' ', ' ', true, false, "columns"::smallint[], definition
 FROM silt.constraints WHERE enforced;
+
+CREATE VIEW pg_catalog.pg_policy AS
+SELECT oid, name AS polname, table_oid AS polrelid, 'r' AS polcmd, permissive AS polpermissive, role_oids::bigint[] AS polroles,
+       "condition" AS polqual
+FROM silt.policies;
+
+CREATE VIEW pg_catalog.pg_policies AS
+SELECT schema AS schemaname, table_name AS tablename, name AS policyname,
+       CASE WHEN permissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive, roles::text[] AS roles, 'SELECT' AS cmd,
+       "condition" AS qual
+FROM silt.policies;
 
 CREATE VIEW pg_catalog.pg_sequence AS
 SELECT oid AS seqrelid, type_oid AS seqtypid, start_value AS seqstart, increment_by AS seqincrement, max_value AS seqmax,
@@ -108,7 +120,7 @@ SELECT 1663 AS oid, 'pg_default' AS spcname, 10 AS spcowner;
 -- No catalog shows anything of a password, so every role may read all of these.
 CREATE VIEW pg_catalog.pg_authid AS
 SELECT oid, name AS rolname, superuser AS rolsuper, inherit AS rolinherit, create_roles AS rolcreaterole,
-       login AS rolcanlogin, connection_limit AS rolconnlimit
+       login AS rolcanlogin, connection_limit AS rolconnlimit, bypass_rls AS rolbypassrls
 FROM silt.roles;
 
 CREATE VIEW pg_catalog.pg_roles AS
@@ -118,7 +130,7 @@ FROM pg_catalog.pg_authid;
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT name AS usename, oid AS usesysid, false AS usecreatedb, superuser AS usesuper, false AS userepl,
-       false AS usebypassrls, '********' AS passwd
+       bypass_rls AS usebypassrls, '********' AS passwd
 FROM silt.roles WHERE login;
 
 CREATE VIEW pg_catalog.pg_shadow AS
@@ -141,7 +153,7 @@ FROM silt.settings WHERE name NOT IN ('is_superuser', 'role', 'session_authoriza
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema AS schemaname, name AS tablename, pg_get_userbyid(owner_oid) AS tableowner, key IS NOT NULL AS hasindexes,
-       false AS hasrules, false AS hastriggers, false AS rowsecurity
+       false AS hasrules, false AS hastriggers, row_security AS rowsecurity
 FROM silt.relations WHERE kind = 'table';
 
 CREATE VIEW pg_catalog.pg_matviews AS

@@ -39,10 +39,10 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::gathering::GatherRows;
-pub(crate) use self::pairing::ColumnSet;
-use self::pairing::Pairing;
-pub(crate) use self::step::FeedStep;
+pub use self::pairing::{ColumnSet, Pairing};
+pub use self::rows::ChangedRows;
 use self::step::SentStep;
+pub use self::step::{FeedStep, GroupedRows};
 use crate::context::RollupContext;
 
 /// A step is kept until the slowest holder has had a beat or two.
@@ -77,9 +77,9 @@ impl TableAt {
         is_known.then(|| Self { lsn, last_write: self.last_write.min(lsn), ..self })
     }
 
-    /// Ends once the delta can answer for this snapshot, or has refused to.
-    pub async fn until_applied(&self, reader: &TableReader) {
-        reader.changes(&self.tablets, &[], self.lsn, self.lsn).await.ok();
+    /// Waits until the delta can answer for this snapshot, or has refused to, and says which.
+    pub async fn is_applied(&self, reader: &TableReader) -> bool {
+        reader.changes(&self.tablets, &[], self.lsn, self.lsn).await.is_ok()
     }
 
     /// If not, one cannot stand in for the other: a later snapshot's tablets may know nothing of the time before a `TRUNCATE`.
@@ -195,6 +195,7 @@ impl ChangeFeeds {
             }
             *swept_at = Instant::now();
         }
+        metrics::gauge!("silt_rollup_memory_bytes").set(self.context.budget.used_bytes() as f64);
         let mut by_table = self.by_table.lock();
         let feeds = || by_table.values().flat_map(|feeds| feeds.declared.iter().chain(&feeds.others));
         let sizes_of = |feed: &Arc<ChangeFeed>| {

@@ -33,7 +33,7 @@ const NO_ROW: u32 = u32::MAX;
 
 /// Some of a feed's columns. The highest bit stands for the row itself, which every rollup counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-pub(crate) struct ColumnSet(u64);
+pub struct ColumnSet(u64);
 
 impl ColumnSet {
     pub const ALL: Self = Self(u64::MAX);
@@ -50,7 +50,7 @@ impl ColumnSet {
 }
 
 #[derive(Default)]
-pub(super) struct Pairing(Mutex<PairingChoice>);
+pub struct Pairing(Mutex<PairingChoice>);
 
 #[derive(Clone, Default)]
 struct PairingChoice {

@@ -10,7 +10,7 @@ use silt_part::Vector;
 
 /// Some changed rows, with a vector for each of the feed's columns. It may have no vectors if it has no rows.
 #[derive(Default)]
-pub(super) struct ChangedRows {
+pub struct ChangedRows {
     pub stamps: Arc<[ChangeStamp]>,
     pub vectors: Vec<Vector>,
 }

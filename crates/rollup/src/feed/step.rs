@@ -35,7 +35,7 @@ impl RowGroup {
 }
 
 #[derive(Default)]
-pub(super) struct GroupedRows {
+pub struct GroupedRows {
     groups: Arc<[RowGroup]>,
     /// The stored rows of each group in turn.
     vectors: Vec<Vector>,
@@ -62,7 +62,7 @@ impl GroupedRows {
 }
 
 /// All of a table's changes after `after` and up to `until`.
-pub(crate) struct FeedStep {
+pub struct FeedStep {
     pub after: Lsn,
     pub until: Lsn,
     /// `None` is a gap, whose changes only the plain difference of two snapshots can tell.
@@ -80,7 +80,7 @@ pub(crate) struct SentStep {
 }
 
 impl FeedStep {
-    pub(super) fn new(after: Lsn, until: Lsn, rows: Option<GroupedRows>) -> Self {
+    pub fn new(after: Lsn, until: Lsn, rows: Option<GroupedRows>) -> Self {
         let of_rows = |rows: &GroupedRows| {
             size_of_val(&*rows.groups) + 2 * rows.vectors.iter().map(Vector::size_bytes).sum::<usize>()
         };

@@ -1,7 +1,7 @@
 //! Decides whether this node holds a rollup, and keeps its copy close to the present.
 //!
-//! The two nodes for which the rollup's key hashes highest are its *homes*, and always hold it. Any other does while its own
-//! [demand](super::demand) pays for that. A node gets its copy from a holder. Only the first home builds one, and only when no node has any.
+//! Its two [homes](super::homes) always hold it. Any other node does while its own
+//! [demand](super::demand) pays for that. A node gets its copy from a holder. The first home builds one, or else the second if the first has no room, and only when no node has any.
 //! Nodes that disagree on the homes do some work twice, and no more.
 
 use std::convert::Infallible;
@@ -16,23 +16,24 @@ use metrics::counter;
 use silt_cells::RollupCells;
 use silt_core::catalog::{Member, MemberState};
 use silt_core::{Error, ErrorKind, Result};
-use silt_exec::distributed::CallPatience;
+use silt_exec::distributed::{Attendance, CallPatience};
 use silt_scan::reader::ReadSnapshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::building::Anchor;
 use super::copying::take_copy;
 use super::demand::{QUICKEST_BEAT, SLOWEST_BEAT};
+use super::homes::HOMES;
 use super::messages::{AskPresence, Presence, RollupSize};
+use super::saving::LoadEnd;
 use super::{RollupStanding, Upkeep};
-use crate::difference::{PlainDifference, parts_at};
 use crate::feed::TableAt;
 use crate::versions::RollupVersions;
 
-const HOMES: usize = 2;
 const PRESENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node without a copy asks after the holders this often at first, and ever less often while nothing changes.
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(4);
+pub(super) const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_SUSPENSION: Duration = Duration::from_secs(1);
 const MAX_SUSPENSION: Duration = Duration::from_secs(600);
 /// A rollup is suspended for at least this many times as long as the work that failed took.
@@ -41,30 +42,35 @@ const SUSPENSION_FACTOR: u32 = 10;
 const MAX_RATIO_TO_COPY: f64 = 0.5;
 const MAX_RATIO_TO_KEEP: f64 = 0.8;
 
-/// The cells at a snapshot that stays pinned, so that the plain difference can go on from there if the feed cannot.
-pub(super) struct Anchor {
-    pub snapshot: ReadSnapshot,
-    pub cells: Arc<RollupCells>,
-}
-
 /// What some other nodes have of the rollup, the highest ranked first.
 struct HolderSurvey(Vec<(Arc<Member>, Presence)>);
 
 impl HolderSurvey {
     fn held(&self) -> impl Iterator<Item = (&Arc<Member>, RollupSize)> {
-        self.0.iter().filter_map(|(node, it)| if let Presence::Held(size) = it { Some((node, *size)) } else { None })
+        self.0.iter().filter_map(|(node, presence)| match presence {
+            Presence::Held(size) | Presence::Divided(Some(size)) => Some((node, *size)),
+            _ => None,
+        })
     }
 
     fn has_builder(&self) -> bool {
         self.0.iter().any(|(_, presence)| matches!(presence, Presence::Building))
     }
 
+    fn is_first_crowded(&self) -> bool {
+        matches!(self.0.first(), Some((_, Presence::Crowded(_))))
+    }
+
     /// That of a node without a copy, whose own last try may have failed.
     fn standing(&self, failure: Option<&String>) -> RollupStanding {
         if let Some((_, size)) = self.held().next() {
-            return RollupStanding::Remote { holders: self.held().map(|(node, _)| node.clone()).collect(), size };
+            let holders = self.held().map(|(node, _)| node.clone()).sorted_by_key(|node| is_loading(node));
+            return RollupStanding::Remote { holders: holders.collect(), size };
         }
-        let heard = self.0.iter().find_map(|(_, it)| if let Presence::Suspended(why) = it { Some(why) } else { None });
+        let heard = self.0.iter().find_map(|(_, presence)| match presence {
+            Presence::Suspended(why) | Presence::Crowded(why) => Some(why),
+            _ => None,
+        });
         match failure {
             _ if self.has_builder() => RollupStanding::Awaited(None),
             Some(reason) => RollupStanding::Suspended(reason.clone()),
@@ -73,20 +79,25 @@ impl HolderSurvey {
     }
 }
 
-/// Frees the cells of a rollup that has been dropped, although a cached plan may still refer to it.
+/// Such a holder is busy with its cache, so readers are left to any other.
+fn is_loading(node: &Member) -> bool {
+    node.state == MemberState::Starting
+}
+
+/// Frees the cells of a rollup that has been dropped or divided, although a cached plan may still refer to it.
 struct ReleaseOnDrop<'a>(&'a Upkeep);
 
 impl Drop for ReleaseOnDrop<'_> {
     fn drop(&mut self) {
         self.0.copies.forget_all();
-        self.0.standing.send_replace(RollupStanding::Awaited(None));
+        self.0.standing.send_replace(RollupStanding::Released);
     }
 }
 
 impl Upkeep {
-    /// Does this node's part for the rollup, until the future is dropped.
-    pub async fn run(self: Arc<Self>) {
-        let _release = ReleaseOnDrop(&self);
+    /// Does this node's part for the undivided cells, until the future is dropped.
+    pub(super) async fn run_undivided(self: &Arc<Self>) {
+        let _release = ReleaseOnDrop(self);
         loop {
             let this = self.clone();
             // It ends only by a panic, or when its node is out of memory.
@@ -106,12 +117,14 @@ impl Upkeep {
             self.copies.forget_old();
             failure.take_if(|(_, until)| *until <= Instant::now());
             let survey = self.survey(self.likely_holders()).await;
-            let may_build = failure.is_none() && self.is_first_home();
+            let may_build =
+                failure.is_none() && (self.is_first_home() || (survey.is_first_crowded() && self.is_home()));
             self.stand(survey.standing(failure.as_ref().map(|(reason, _)| reason)));
 
             let began = Instant::now();
             let held = survey.held().next();
             let obtained = match held {
+                _ if self.is_divided() => None,
                 Some((holder, size)) if failure.is_none() && self.wants_copy(size) => {
                     Some(self.copy_from(holder).await)
                 }
@@ -131,7 +144,7 @@ impl Upkeep {
                 Ok(anchor) => self.hold(anchor, cost).boxed().await,
                 Err(error) => Err(error),
             };
-            let Err(error) = outcome else { continue };
+            let Some(error) = outcome.err().filter(|_| !self.is_divided()) else { continue };
             tracing::info!(error = error.without_values(), table = %self.recipe.definition.table, "a rollup is suspended");
             counter!("silt_rollup_suspensions_total").increment(1);
             if began.elapsed() > cost + MAX_SUSPENSION {
@@ -147,18 +160,9 @@ impl Upkeep {
         }
     }
 
-    /// A node that is leaving is no home, so its heir takes a copy while it still serves.
-    fn homes(&self) -> Vec<Arc<Member>> {
-        let ranked = self.context.fleet.ranked(self.key.hash()).into_iter();
-        ranked.sorted_by_key(|node| node.state == MemberState::Draining).take(HOMES).collect()
-    }
-
-    pub(super) fn is_first_home(&self) -> bool {
-        self.homes().first().is_some_and(|home| self.context.fleet.is_me(home))
-    }
-
-    fn is_home(&self) -> bool {
-        self.homes().iter().any(|home| self.context.fleet.is_me(home))
+    /// Whether this home is the first, or the first has no copy.
+    pub(super) async fn is_first_holder(&self) -> bool {
+        self.is_first_home() || self.survey(self.homes()).await.held().next().is_none()
     }
 
     fn likely_holders(&self) -> Vec<Arc<Member>> {
@@ -177,11 +181,19 @@ impl Upkeep {
         };
         let others = nodes.into_iter().filter(|node| !fleet.is_me(node)).unique_by(|node| node.name.clone());
         let calls = others.map(ask).collect_vec();
-        HolderSurvey(join_all(calls).await)
+        let presences = join_all(calls).await;
+        if presences.iter().any(|(_, presence)| matches!(presence, Presence::Divided(_))) {
+            self.divide();
+        }
+        HolderSurvey(presences)
     }
 
     fn budget_ratio(&self, more_bytes: u64) -> f64 {
         (self.context.budget.used_bytes() + more_bytes) as f64 / self.context.budget.limit_bytes() as f64
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.budget_ratio(0) > MAX_RATIO_TO_COPY
     }
 
     fn wants_copy(&self, size: RollupSize) -> bool {
@@ -210,40 +222,32 @@ impl Upkeep {
         Ok(Anchor { snapshot, cells: Arc::new(cells) })
     }
 
-    /// A build reads the whole table, so every node is asked first. Returns `None` if another is building.
+    /// A build reads the whole table, so every node is asked first. Returns `None` if that is left to another node, or to shards.
     async fn find_or_build(&self) -> Option<Result<Anchor>> {
-        let survey = self.survey(self.context.fleet.ranked(self.key.hash())).await;
+        let ranked = self.context.fleet.ranked(self.key.hash()).into_iter();
+        let running = ranked.filter(|&(_, attendance)| attendance > Attendance::Awaited).map(|(node, _)| node);
+        let survey = self.survey(running.collect()).await;
         if let Some((holder, _)) = survey.held().next() {
             self.stand(survey.standing(None));
             return Some(self.copy_from(holder).await);
-        } else if survey.has_builder() {
+        }
+        // The survey may have shown that most of the pool is still to come.
+        if survey.has_builder() || self.is_divided() || !self.is_home() {
             return None;
         }
         self.stand(RollupStanding::Building);
-        if let Some(anchor) = self.load().boxed().await {
-            counter!("silt_rollup_loads_total").increment(1);
-            return Some(Ok(anchor));
-        }
-        counter!("silt_rollup_builds_total").increment(1);
-        Some(self.bridge(None).await)
-    }
-
-    /// Makes the cells at a new snapshot by the plain difference, from an anchor or from nothing.
-    pub(super) async fn bridge(&self, from: Option<Anchor>) -> Result<Anchor> {
-        let reader = &self.context.reader;
-        let definition = &self.recipe.definition;
-        let (snapshot, _) = self.snapshot().await?;
-        let parts = parts_at(reader, &snapshot, definition).await?;
-        let mut start = (self.recipe.no_cells(), PlainDifference::from_nothing(&parts));
-        if let Some(anchor) = &from {
-            let difference = PlainDifference::between(&*parts_at(reader, &anchor.snapshot, definition).await?, &parts);
-            if difference.beats_a_build_of(&parts) {
-                start = (RollupCells::clone(&anchor.cells), difference);
+        match self.load().boxed().await {
+            LoadEnd::Loaded(anchor) => {
+                counter!("silt_rollup_loads_total").increment(1);
+                Some(Ok(anchor))
+            }
+            LoadEnd::LeftToOthers => None,
+            LoadEnd::Failed(error) => Some(Err(error)),
+            LoadEnd::MustBuild => {
+                counter!("silt_rollup_builds_total").increment(1);
+                Some(self.bridge(None).await)
             }
         }
-        let (mut cells, difference) = start;
-        difference.add_to(&mut cells, &self.context, self.key, &self.recipe).boxed().await?;
-        Ok(Anchor { snapshot, cells: Arc::new(cells) })
     }
 
     /// Serves the rollup until this node need not. `age` is how long ago the anchor's snapshot was taken.
@@ -306,6 +310,7 @@ impl Upkeep {
             self.copies.forget_old();
             if reviewed_at.elapsed() >= MAX_SURVEY_INTERVAL {
                 reviewed_at = Instant::now();
+                self.divide_if_grown(&anchor.cells);
                 if self.hand_back(versions).await {
                     return Ok(FollowEnd::NotNeeded);
                 }
@@ -319,7 +324,7 @@ impl Upkeep {
         }
     }
 
-    /// Gives the copy up if it is not worth its cost, but only once every home has one.
+    /// Gives the copy up if it is not worth its cost, but only once every home has one, and has loaded its cache.
     async fn hand_back(&self, versions: &RollupVersions) -> bool {
         let size = self.size_of(versions);
         let is_worth_it = self.demand.lock().is_worth_keeping(size, Instant::now());
@@ -327,7 +332,7 @@ impl Upkeep {
             return false;
         }
         let survey = self.survey(self.homes()).await;
-        let is_safe = survey.held().count() == HOMES;
+        let is_safe = survey.held().filter(|(node, _)| !is_loading(node)).count() == HOMES;
         if is_safe {
             self.stand(survey.standing(None));
         }

@@ -11,13 +11,17 @@ use crate::key::RollupKey;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskPresence(pub RollupKey);
 
-/// What one node itself has of a rollup. It never passes on what it has heard from others.
+/// What one node itself has of a rollup. Of what it has heard from others, it passes on only a division.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Presence {
     Absent,
     Building,
     Held(RollupSize),
     Suspended(String),
+    /// It is suspended, and other rollups have most of the node's memory. So another node might hold it.
+    Crowded(String),
+    /// It has shards. The node may still hold the undivided cells.
+    Divided(Option<RollupSize>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

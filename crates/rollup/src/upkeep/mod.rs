@@ -1,11 +1,15 @@
 //! One node's part in one rollup: [holding] a copy of it or knowing who does, and reading it either way.
 
+mod building;
 mod copying;
 mod demand;
+mod dividing;
 mod holding;
+mod homes;
 pub(crate) mod messages;
 mod patience;
 mod saving;
+mod scan_cost;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -21,7 +25,7 @@ use silt_core::{Error, ErrorKind, Lsn, Result};
 use silt_exec::distributed::CallPatience;
 use silt_host::ByteBudget;
 use silt_host::watch;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout};
 
 use self::copying::OpenCopies;
@@ -50,6 +54,9 @@ pub(crate) struct Upkeep {
     demand: Mutex<Demand>,
     copies: OpenCopies,
     reads: AtomicU64,
+    /// How long a round of a build may count new parts.
+    round_time: Mutex<Duration>,
+    shards: SetOnce<Vec<Arc<Self>>>,
     /// Tells [`Self::run`] that a reader has met a gap, or has found a holder gone.
     poked: Notify,
     /// Tells it that a reader has found the cells impossible.
@@ -70,6 +77,8 @@ enum RollupStanding {
         holders: Arc<[Arc<Member>]>,
         size: RollupSize,
     },
+    /// It has been dropped, or its shards have taken over. A task that has yet to stop cannot change that.
+    Released,
 }
 
 /// Whether a query can use a rollup, on this node or through another.
@@ -85,6 +94,8 @@ impl Upkeep {
         Self {
             key,
             recipe,
+            round_time: Mutex::new(context.max_round_time),
+            shards: SetOnce::new(),
             context,
             feeds,
             standing,
@@ -104,7 +115,11 @@ impl Upkeep {
         if !matches!(standing, RollupStanding::Awaited(None) | RollupStanding::Building) {
             self.feeds.include(self.recipe.definition.table, &self.recipe.definition.columns);
         }
-        self.standing.send_replace(standing);
+        self.standing.send_modify(|old| {
+            if !matches!(old, RollupStanding::Released) {
+                *old = standing;
+            }
+        });
     }
 
     fn size_of(&self, versions: &RollupVersions) -> RollupSize {
@@ -115,16 +130,24 @@ impl Upkeep {
 
     pub fn presence(&self) -> Presence {
         match self.standing() {
-            RollupStanding::Awaited(_) | RollupStanding::Remote { .. } => Presence::Absent,
+            RollupStanding::Held { versions, .. } if self.is_divided() => {
+                Presence::Divided(Some(self.size_of(&versions)))
+            }
+            _ if self.is_divided() => Presence::Divided(None),
+            RollupStanding::Awaited(_) | RollupStanding::Remote { .. } | RollupStanding::Released => Presence::Absent,
             RollupStanding::Building => Presence::Building,
+            RollupStanding::Suspended(reason) if self.is_crowded() => Presence::Crowded(reason),
             RollupStanding::Suspended(reason) => Presence::Suspended(reason),
             RollupStanding::Held { versions, .. } => Presence::Held(self.size_of(&versions)),
         }
     }
 
     pub fn readiness(&self) -> Readiness {
+        if let Some(shards) = self.serving_shards() {
+            return dividing::readiness_of(shards);
+        }
         match self.standing() {
-            RollupStanding::Awaited(None) | RollupStanding::Building => Readiness::Building,
+            RollupStanding::Awaited(None) | RollupStanding::Building | RollupStanding::Released => Readiness::Building,
             RollupStanding::Awaited(Some(reason)) | RollupStanding::Suspended(reason) => Readiness::Suspended(reason),
             RollupStanding::Held { versions, .. } => Readiness::Ready { bytes: versions.newest().size_bytes() },
             RollupStanding::Remote { size, .. } => Readiness::Ready { bytes: size.bytes },
@@ -132,6 +155,9 @@ impl Upkeep {
     }
 
     pub fn cells_visited(&self, request: &SliceRequest) -> Option<u64> {
+        if let Some(shards) = self.serving_shards() {
+            return shards.iter().map(|shard| shard.cells_visited(request)).sum();
+        }
         match self.standing() {
             RollupStanding::Held { versions, .. } => Some(versions.newest().cells_visited(request)),
             RollupStanding::Remote { size, .. } => {
@@ -143,6 +169,9 @@ impl Upkeep {
 
     /// Returns `None` if the query must scan.
     pub async fn slice(&self, table: TableAt, request: &SliceRequest) -> Result<Option<Vec<RecordBatch>>> {
+        if let Some(shards) = self.serving_shards() {
+            return dividing::slice_of(shards, table, request).await.map(Some);
+        }
         let found = match self.cells_at(&table, request).await? {
             Some(cells) => Some((self.checked(cells.slice(request).await)?, self.sampled_visits(&cells, request))),
             // Each holder that is asked would begin a wait of its own.

@@ -23,6 +23,7 @@ use super::chain::FilteredBlock;
 use super::formula::{Frame, FrameFormula};
 use super::occupancy::{Occupancy, RowBuckets};
 use super::plain_term::{PlainTerm, Scales};
+use super::strip::{Strip, scatter};
 use super::term::{Linear, Term, array_of, digits_of};
 
 const MAX_ROOM: u64 = i64::MAX as u64;
@@ -244,6 +245,46 @@ impl ArrayAccumulator {
         Some(BlockNeeds { measure: Some(NarrowTerm::new(reduction, &self.term, block)?), places })
     }
 
+    /// The least that its values in an admitted block can be, if it can take them [packed](Self::add_packed).
+    pub fn least_if_packable(&self, vectors: &[Arc<Vector>]) -> Option<i64> {
+        let (least, greatest) = self.term.bounds(vectors).filter(|_| self.counts.is_none() && self.scales.is_none())?;
+        u32::try_from(greatest.abs_diff(least)).is_ok().then_some(least)
+    }
+
+    pub fn prefetch(&self, buckets: &RowBuckets) {
+        buckets.prefetch(&self.totals);
+    }
+
+    /// Takes all the rows of a strip. Its argument must be of the scanned table's columns, and have no nulls.
+    pub fn add_packed(
+        &mut self,
+        strip: &Strip<'_>,
+        buckets: &[u32],
+        least: i64,
+        buffer: &mut [u32],
+        spare: &mut Vec<Vec<u32>>,
+    ) {
+        #[inline(never)]
+        fn add(totals: &mut [i64], buckets: &[u32], codes: &[u32], by: impl Fn(i64, u32) -> i64) {
+            scatter(buckets, codes, |bucket, code| totals[bucket as usize] = by(totals[bucket as usize], code));
+        }
+        if self.kernel.operation == AggregateOperation::Count {
+            return;
+        }
+        let shift = strip.evaluate(&self.term, buffer, spare).wrapping_sub(least as u32);
+        let value = |code: u32| least.wrapping_add(code.wrapping_add(shift).into());
+        let (totals, codes) = (&mut self.totals[..], &buffer[..strip.rows]);
+        match self.kernel.operation {
+            AggregateOperation::Count => {}
+            AggregateOperation::Sum | AggregateOperation::Average => {
+                add(totals, buckets, codes, |total, code| total.wrapping_add(value(code)));
+            }
+            AggregateOperation::Min => add(totals, buckets, codes, |total, code| total.min(value(code))),
+            AggregateOperation::Max => add(totals, buckets, codes, |total, code| total.max(value(code))),
+            AggregateOperation::Bits => add(totals, buckets, codes, |word, code| word | bit_of(value(code))),
+        }
+    }
+
     /// Starts to keep counts of its own, because it is about to leave rows out.
     pub fn count_apart(&mut self, before: &Occupancy) {
         self.counts.get_or_insert_with(|| before.to_counts());
@@ -333,6 +374,17 @@ impl ArrayAccumulator {
                     counts[bucket as usize] += 1;
                 });
             }
+        }
+    }
+
+    /// For each bucket that has rows, an integer that is ordered as its state is, if that is one sum or count and is never null.
+    /// `counts` are the array's own.
+    pub fn ordered_totals<'a>(&'a self, counts: &'a [i64]) -> Option<&'a [i64]> {
+        match self.kernel.operation {
+            _ if self.counts.is_some() || self.scales.is_some() => None,
+            AggregateOperation::Count => Some(counts),
+            AggregateOperation::Sum => Some(&self.totals),
+            _ => None,
         }
     }
 

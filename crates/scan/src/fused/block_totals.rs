@@ -8,17 +8,18 @@
 //! ```text
 //! status codes 2 0 2      amounts 1500 1499 1520, of at least 1499      cell 2 = (2 << 47) + 1 + 21
 //! ```
+//!
+//! Where the cells are very few, nothing is packed, and each column is added up [where it lies](super::masked_rows).
 
 use silt_part::vector::{Code, Codes};
 use silt_part::{BLOCK_ROWS, with_codes};
 
 use super::chain::FilteredBlock;
-use super::formula::integers;
-use super::simd::{PACKING_SLACK, pack, widest};
-use super::term::{Arithmetic, Term};
+use super::masked_rows::{MaskedRows, distributes};
+use super::simd::{CellSum, MAX_MASKED_CELLS, has_masks, widest};
+use super::strip::{STRIP_ROWS, Strip, scatter, take_buffer};
+use super::term::Term;
 
-/// A strip's cells and values stay in the processor's first cache, beside the totals.
-const STRIP_ROWS: usize = 512;
 pub const MAX_CELLS: usize = 4096;
 /// A cell costs about as much as is saved on this many rows.
 const ROWS_PER_CELL: usize = 4;
@@ -27,6 +28,12 @@ const MAX_ROWS_PER_WANTED: usize = 32;
 /// An addition must wait for the previous one to the same word, so successive rows use this many words in rotation.
 const LANES: usize = 4;
 const MAX_CELLS_IN_LANES: usize = 512;
+/// With fewer rows than this for each cell, clearing and adding up its lanes would cost more than they save.
+const MIN_ROWS_FOR_LANES: usize = 32;
+/// Packing a column costs about as much as adding it up under this many masks.
+const MASKS_PER_PACKING: usize = 4;
+/// Adding a packed row to its cell costs about as much as adding any row under this many.
+const MASKS_PER_PACKED_ROW: usize = 14;
 /// The bits above these can count a whole block.
 const SUM_BITS: u32 = 47;
 
@@ -88,7 +95,8 @@ impl BlockTotals {
     pub fn add_up(&mut self, block: &FilteredBlock, digits: &[Digit], mut measures: Vec<NarrowTerm<'_>>) {
         self.cells = digits.iter().map(|digit| digit.radix).product();
         assert!(self.cells <= MAX_CELLS && block.count() <= BLOCK_ROWS as usize, "no total can overflow");
-        self.lanes = if (2..=MAX_CELLS_IN_LANES).contains(&self.cells) { LANES } else { 1 };
+        let most_in_lanes = MAX_CELLS_IN_LANES.min(block.count() / MIN_ROWS_FOR_LANES);
+        self.lanes = if (2..=most_in_lanes).contains(&self.cells) { LANES } else { 1 };
         self.counting = measures.iter().position(|it| it.reduction == Reduction::Sum).unwrap_or(measures.len());
         if self.counting == measures.len() {
             measures.push(NarrowTerm { reduction: Reduction::Sum, term: &Term::Constant(0), least: 0 });
@@ -100,15 +108,40 @@ impl BlockTotals {
             words.clear();
             words.resize((self.cells * self.lanes).next_power_of_two(), measure.reduction.identity());
         }
+        if self.add_under_masks(block, digits, &measures).is_some() {
+            return;
+        }
         widest(
             #[inline(always)]
             || {
-                let mut strip = Strip { block, words: &[], first_row: 0, rows: 0 };
+                let mut strip = Strip::before(block);
                 while strip.advance() {
                     self.add_strip(&strip, digits, &measures);
                 }
             },
         );
+    }
+
+    /// Returns `None`, and has added nothing, if that cannot be done or would not pay.
+    fn add_under_masks(&mut self, block: &FilteredBlock, digits: &[Digit], measures: &[NarrowTerm<'_>]) -> Option<()> {
+        let words = block.mask.words();
+        let pays =
+            self.cells.saturating_sub(MASKS_PER_PACKING) * words.len() * 64 <= block.count() * MASKS_PER_PACKED_ROW;
+        let are_sums = measures.iter().all(|it| it.reduction == Reduction::Sum && distributes(it.term, block));
+        if !(has_masks() && self.cells <= MAX_MASKED_CELLS && pays && are_sums) {
+            return None;
+        }
+        let digits = digits.iter().filter(|digit| digit.radix > 1).map(|digit| match (&digit.codes, &digit.through) {
+            (Codes::U8(codes), None) => Some((&codes[..], digit.radix as u8)),
+            _ => None,
+        });
+        let masked = MaskedRows::new(block, &digits.collect::<Option<Vec<_>>>()?);
+        for (measure, (.., words)) in measures.iter().zip(&mut self.totals) {
+            for (cell, CellSum { rows, sum }) in masked.sums(measure.term).into_iter().enumerate().take(self.cells) {
+                words[cell * self.lanes] = rows << SUM_BITS | sum.wrapping_sub(rows.wrapping_mul(measure.least as u64));
+            }
+        }
+        Some(())
     }
 
     #[inline(always)]
@@ -189,10 +222,6 @@ impl Reduction {
     }
 }
 
-fn take_buffer(spare: &mut Vec<Vec<u32>>) -> Vec<u32> {
-    spare.pop().unwrap_or_else(|| vec![0; STRIP_ROWS + 64 + PACKING_SLACK])
-}
-
 /// `words` has a length that is a power of two. If that is one, `cells` is not used. `room` has a place for each value.
 #[inline(always)]
 fn reduce(
@@ -212,24 +241,15 @@ fn reduce(
     }
     // The mask changes no cell. It only shows the compiler that none needs checking.
     let Some(last) = words.len().checked_sub(1) else { return };
-    let mut add = |cell: u32, value: u64| {
+    let add = |cell: u32, value: u64| {
         let word = &mut words[cell as usize & last];
         *word = by(*word, value);
     };
-    // Values are widened many at a time, and then added in a loop that the compiler would not unroll by itself.
+    // Values are widened many at a time, before any is added.
     for (place, value) in room.iter_mut().zip(values) {
         *place = value;
     }
-    let (cells, last_cells) = cells[..room.len()].as_chunks::<8>();
-    let (values, last_values) = room.as_chunks::<8>();
-    for (cells, values) in cells.iter().zip(values) {
-        for (&cell, &value) in cells.iter().zip(values) {
-            add(cell, value);
-        }
-    }
-    for (&cell, &value) in last_cells.iter().zip(last_values) {
-        add(cell, value);
-    }
+    scatter(cells, room, add);
 }
 
 #[inline(never)]
@@ -237,72 +257,4 @@ fn look_up<C: Code>(keys: &mut [u32], shift: u32, codes: &[C]) {
     for key in keys {
         *key = codes[key.wrapping_add(shift) as usize].wide() as u32;
     }
-}
-
-/// Some consecutive words of a block's mask, in which about [`STRIP_ROWS`] rows are wanted.
-struct Strip<'a> {
-    block: &'a FilteredBlock,
-    words: &'a [u64],
-    first_row: usize,
-    rows: usize,
-}
-
-impl Strip<'_> {
-    /// Moves on to the next strip, and says whether there is one.
-    #[inline(always)]
-    fn advance(&mut self) -> bool {
-        self.first_row += self.words.len() * 64;
-        let rest = &self.block.mask.words()[self.first_row / 64..];
-        let (mut taken, mut rows) = (0, 0);
-        while rows < STRIP_ROWS && taken < rest.len() {
-            rows += rest[taken].count_ones() as usize;
-            taken += 1;
-        }
-        (self.words, self.rows) = (&rest[..taken], rows);
-        rows > 0
-    }
-
-    #[inline(never)]
-    fn pack(&self, codes: &Codes, out: &mut [u32]) {
-        with_codes!(codes, codes => pack(&codes[self.first_row..], self.words, out));
-    }
-
-    /// Computes a term for each row, modulo 2³². What it returns must still be added to each value in `out`.
-    fn evaluate(&self, term: &Term, out: &mut [u32], spare: &mut Vec<Vec<u32>>) -> u32 {
-        let (left, arithmetic, right) = match term {
-            Term::Column(column) => {
-                assert_eq!(column.table, 0, "the mask is of the scanned table's rows");
-                let (min, _, offsets) = integers(&self.block.vectors[column.vector]);
-                self.pack(offsets, out);
-                return min as u32;
-            }
-            &Term::Constant(constant) => {
-                out[..self.rows].fill(0);
-                return constant as u32;
-            }
-            Term::Within(term, _) => return self.evaluate(term, out, spare),
-            Term::Arithmetic(left, arithmetic, right) => (left, arithmetic, right),
-        };
-        let mut rights = take_buffer(spare);
-        let shifts = [self.evaluate(left, out, spare), self.evaluate(right, &mut rights, spare)];
-        let lefts = &mut out[..self.rows];
-        match arithmetic {
-            Arithmetic::Add => combine(lefts, &rights, shifts, u32::wrapping_add),
-            Arithmetic::Subtract => combine(lefts, &rights, shifts, u32::wrapping_sub),
-            Arithmetic::Multiply => combine(lefts, &rights, shifts, u32::wrapping_mul),
-        }
-        spare.push(rights);
-        0
-    }
-}
-
-fn combine(lefts: &mut [u32], rights: &[u32], [left_shift, right_shift]: [u32; 2], by: impl Fn(u32, u32) -> u32) {
-    widest(
-        #[inline(always)]
-        move || {
-            for (left, right) in lefts.iter_mut().zip(rights) {
-                *left = by(left.wrapping_add(left_shift), right.wrapping_add(right_shift));
-            }
-        },
-    );
 }

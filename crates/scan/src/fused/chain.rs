@@ -22,11 +22,12 @@ use itertools::Itertools;
 use metrics::counter;
 use silt_core::{Class, ColumnType};
 use silt_host::Flight;
-use silt_part::vector::Codes;
+use silt_part::vector::{Clipped, Codes};
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::plan_walk::Walk;
 
+use super::arranged::{Arranger, FilterSteps};
 use super::direct_join::Layout;
 use super::filter::{CodeFilter, conjuncts_of};
 use super::formula::{Frame, FrameFormula, StoredColumn, integers, substitute, truths};
@@ -210,6 +211,15 @@ impl Chain {
         })
     }
 
+    /// Applies those of the filters that are left which can work on these codes, and which [cost](CodeFilter::cost) at most so much.
+    fn test_codes(&self, vectors: &[Arc<Vector>], mask: &mut SelectionMask, is_left: &mut [bool], most_cost: usize) {
+        let left = self.code_filters().filter(|&(step, ..)| is_left[step]).map(|it| (it.2.cost(vectors), it));
+        for (_, (step, predicate, code_filter)) in left.filter(|it| it.0 <= most_cost).sorted_by_key(|it| it.0) {
+            let is_done = mask.count() == 0 || code_filter.apply(predicate, vectors, mask);
+            is_left[step] = !is_done;
+        }
+    }
+
     /// The schema of the stored columns.
     pub fn schema(&self) -> SchemaRef {
         Arc::new(Schema::new(self.stored.iter().map(|it| Field::new("", arrow_type(it.ty), true)).collect_vec()))
@@ -245,6 +255,17 @@ impl Chain {
         Some(chain)
     }
 
+    /// The same with one more filter, of its stored columns.
+    pub fn and(mut self, filter: &Expr) -> Option<Self> {
+        self.filter(filter).map(|()| self)
+    }
+
+    /// For a chain with no joins. The result holds nothing of the query that it came from, so it may outlive it.
+    pub fn detached(self) -> BlockFilter {
+        assert!(self.joins().next().is_none(), "a joined table is of one snapshot");
+        BlockFilter::new(Arc::new(Self { scan: self.scan().without_rows(), ..self }), Arc::new([]))
+    }
+
     pub fn scan(&self) -> &ScanExec {
         self.scan.downcast_ref().expect("a chain starts at a scan")
     }
@@ -265,7 +286,7 @@ impl Chain {
             SmallTable::load(table.clone(), key, layouts.clone(), memory)
         };
         let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(from_datafusion);
-        RunningChain { tables: Flight::new(tables), chain: Arc::new(self) }
+        RunningChain { tables: Flight::new(tables), chain: Arc::new(self), arranger: None }
     }
 }
 
@@ -294,7 +315,7 @@ impl SmallTable {
         layouts: Option<Arc<LayoutCache>>,
         memory: MemoryReservation,
     ) -> Result<Self> {
-        let filter = BlockFilter { chain: table.clone(), tables: Arc::new([]) };
+        let filter = BlockFilter::new(table.clone(), Arc::new([]));
         let kept = match layouts {
             Some(layouts) => layouts.layout_of(table.scan(), &table.stored, key, &memory).await,
             None => Ok(None),
@@ -339,21 +360,45 @@ impl SmallTable {
     }
 }
 
+impl FilterSteps for Chain {
+    fn code_filters(&self) -> impl Iterator<Item = (usize, &FrameFormula, &CodeFilter)> {
+        self.steps.iter().enumerate().filter_map(|(index, step)| match step {
+            ChainStep::Filter { predicate, code_filter: Some(code_filter), .. } => {
+                Some((index, predicate, code_filter))
+            }
+            _ => None,
+        })
+    }
+
+    fn inputs_of(&self, is_wanted: impl Fn(usize) -> bool) -> impl Iterator<Item = &StoredColumn> {
+        self.steps.iter().enumerate().filter(move |&(index, _)| is_wanted(index)).flat_map(|(_, step)| match step {
+            ChainStep::Filter { predicate, .. } => &predicate.inputs[..],
+            ChainStep::Join { key, .. } => std::slice::from_ref(key),
+        })
+    }
+}
+
 /// A chain, and the small tables that its partitions share.
 pub struct RunningChain {
     chain: Arc<Chain>,
     tables: Flight<Arc<[SmallTable]>>,
+    arranger: Option<Arc<Arranger>>,
 }
 
 impl RunningChain {
+    /// From now on, the blocks that it filters may have only what the arranger's aggregate reads.
+    pub fn arranged_by(self, arranger: Option<Arranger>) -> Self {
+        Self { arranger: arranger.map(Arc::new), ..self }
+    }
+
     pub fn chain(&self) -> &Arc<Chain> {
         &self.chain
     }
 
     /// Waits for the small tables.
     pub fn block_filter(&self) -> impl Future<Output = Result<BlockFilter>> + use<> {
-        let chain = self.chain.clone();
-        self.tables.clone().wait().map_ok(|tables| BlockFilter { chain, tables }).map_err(to_datafusion)
+        let (chain, arranger) = (self.chain.clone(), self.arranger.clone());
+        self.tables.clone().wait().map_ok(|tables| BlockFilter { chain, tables, arranger }).map_err(to_datafusion)
     }
 
     /// Filters the blocks that `read` takes from the scan.
@@ -378,9 +423,14 @@ impl RunningChain {
 pub struct BlockFilter {
     chain: Arc<Chain>,
     tables: Arc<[SmallTable]>,
+    arranger: Option<Arc<Arranger>>,
 }
 
 impl BlockFilter {
+    fn new(chain: Arc<Chain>, tables: Arc<[SmallTable]>) -> Self {
+        Self { chain, tables, arranger: None }
+    }
+
     pub fn chain(&self) -> &Chain {
         &self.chain
     }
@@ -394,34 +444,41 @@ impl BlockFilter {
     /// For a [restated](Chain::restated) chain, with the same small tables.
     pub fn with_chain(&self, chain: Chain) -> Self {
         let tables = if chain.joins().next().is_some() { self.tables.clone() } else { Arc::new([]) };
-        Self { chain: Arc::new(chain), tables }
+        Self::new(Arc::new(chain), tables)
     }
 
     /// Applies the filters that can work on codes to the rows of `block.live`. The other steps run as frames are taken
-    /// from the result.
-    pub fn apply(&self, block: ScanBlock) -> FilteredBlock {
-        self.apply_to(block.id.rows as usize, block.live.as_ref(), block.vectors)
+    /// from the result. For an aggregate, that may be an [arranged](super::arranged) block, which has only the columns that it reads.
+    pub fn apply(&self, ScanBlock { id, mut vectors, live }: ScanBlock) -> FilteredBlock {
+        let rows = id.rows as usize;
+        if self.arranger.as_ref().is_some_and(|arranger| arranger.rules_out(&*self.chain, &vectors)) {
+            return self.apply_rest(rows, vectors, SelectionMask::empty(rows), vec![true; self.chain.steps.len()]);
+        }
+        let (mut mask, mut is_left) = (SelectionMask::new(rows, live.as_ref()), vec![true; self.chain.steps.len()]);
+        if let Some(arranger) = self.arranger.as_ref().filter(|arranger| arranger.may_narrow()) {
+            self.chain.test_codes(&vectors, &mut mask, &mut is_left, 0);
+            arranger.narrow(&*self.chain, rows, &mut vectors, &mut mask, &mut is_left);
+        }
+        self.apply_rest(rows, vectors, mask, is_left)
     }
 
-    fn apply_to(&self, rows: usize, live: Option<&BooleanBuffer>, vectors: Vec<Arc<Vector>>) -> FilteredBlock {
-        let mut mask = SelectionMask::new(rows, live);
-        let mut is_left = vec![true; self.chain.steps.len()];
-        let code_filters = self.chain.steps.iter().zip(&mut is_left).filter_map(|(step, is_left)| match step {
-            ChainStep::Filter { predicate, code_filter: Some(code_filter), .. } => {
-                Some((predicate, code_filter, is_left))
-            }
-            _ => None,
-        });
-        for (predicate, code_filter, is_left) in
-            code_filters.sorted_by_key(|(_, code_filter, _)| code_filter.cost(&vectors))
-        {
-            let is_done = mask.count() == 0 || code_filter.apply(predicate, &vectors, &mut mask);
-            *is_left = !is_done;
-        }
+    pub fn apply_to(&self, rows: usize, live: Option<&BooleanBuffer>, vectors: Vec<Arc<Vector>>) -> FilteredBlock {
+        self.apply_rest(rows, vectors, SelectionMask::new(rows, live), vec![true; self.chain.steps.len()])
+    }
+
+    fn apply_rest(
+        &self,
+        rows_visited: usize,
+        vectors: Vec<Arc<Vector>>,
+        mut mask: SelectionMask,
+        mut is_left: Vec<bool>,
+    ) -> FilteredBlock {
+        self.chain.test_codes(&vectors, &mut mask, &mut is_left, usize::MAX);
         let joined = self.tables.iter().flat_map(|table| table.layout.vectors.iter().cloned());
         FilteredBlock {
             vectors: vectors.into_iter().chain(joined).collect(),
             mask,
+            rows_visited,
             is_left,
             block_filter: self.clone(),
         }
@@ -432,15 +489,41 @@ impl BlockFilter {
 pub struct FilteredBlock {
     pub vectors: Arc<[Arc<Vector>]>,
     pub mask: SelectionMask,
+    /// How many rows the block had, wanted or not.
+    pub rows_visited: usize,
     /// For each step, whether it is still to do.
     is_left: Vec<bool>,
     block_filter: BlockFilter,
 }
 
 impl FilteredBlock {
+    pub fn chain(&self) -> &Chain {
+        &self.block_filter.chain
+    }
+
     /// No more rows than this can pass.
     pub fn count(&self) -> usize {
         self.mask.count()
+    }
+
+    /// Puts two-byte codes in place of the wide ones of each vector that has a [clipped sketch](Clipped). The few rows for which
+    /// those are wrong are moved to a block of their own, which is returned.
+    pub fn clip(&mut self) -> Option<Self> {
+        let scanned = self.block_filter.chain.stored.iter().filter(|column| column.table == 0).count();
+        let sketches =
+            || self.vectors[..scanned].iter().map(|vector| -> Option<&Clipped> { vector.sketch()?.clipped() });
+        sketches().flatten().next()?;
+        let outliers = self.mask.split_off(sketches().flatten().flat_map(|it| it.outliers.iter().copied()));
+        let narrow = sketches().zip(&*self.vectors).map(|(clipped, wide)| clipped.map_or(wide, |it| &it.vector));
+        let narrow = narrow.chain(&self.vectors[scanned..]).cloned().collect();
+        let vectors = std::mem::replace(&mut self.vectors, narrow);
+        Some(Self {
+            vectors,
+            mask: outliers?,
+            rows_visited: self.rows_visited,
+            is_left: self.is_left.clone(),
+            block_filter: self.block_filter.clone(),
+        })
     }
 
     /// The rows that also pass this predicate, or `None` if their codes cannot decide it.

@@ -18,7 +18,7 @@ use itertools::Itertools;
 use parking_lot::RwLock;
 use silt_core::numeric::Rounding;
 use silt_core::{Class, Datum, Numeric};
-use silt_part::vector::{Code, Strings, Values};
+use silt_part::vector::{Code, Codes, Sketch, SketchedRange, Strings, Values};
 use silt_part::{Vector, arrow_type, with_codes};
 use silt_sql::functions::numeric::NUMERIC_KEY;
 
@@ -26,10 +26,9 @@ use super::Expr;
 use super::formula::{FrameFormula, StoredColumn, integers, truths};
 use super::mask::SelectionMask;
 use super::plain_term::number_of;
+use super::simd::{CodeTest, MAX_COMPARISONS};
 use super::term::integer_of;
 
-/// Up to this many codes are compared with, which is done many rows at a time. More are looked up, a row at a time.
-const MAX_COMPARISONS: usize = 4;
 const MAX_KNOWN_BYTES: usize = 64 << 10;
 /// What a known word costs beside its own bytes.
 const KNOWN_WORD_BYTES: usize = 32;
@@ -69,15 +68,21 @@ impl CodeFilter {
     }
 
     /// The bytes that it may read for each row. Cheap filters go first, since later ones can skip the rows that they
-    /// drop. One that will drop nearly all of them counts as free.
+    /// drop. One that will drop nearly all of them counts as free, as does one that the vector's bounds decide.
     pub fn cost(&self, vectors: &[Arc<Vector>]) -> usize {
         let vector = &vectors[self.column.vector];
         let is_narrow = |range: RangeInclusive<i128>| {
             let (min, max, _) = integers(vector);
             range.end() - range.start() < i128::from(max.abs_diff(min)) / NARROW_RANGE_RATIO
         };
+        let is_decided = |range: &RangeInclusive<i128>| {
+            let (min, max, _) = integers(vector);
+            let (min, max) = (i128::from(min), i128::from(max));
+            range.contains(&min) && range.contains(&max) || *range.end() < min || max < *range.start()
+        };
         match self.range_in(vector) {
-            Some(range) if vector.is_sorted() || is_narrow(range.clone()) => 0,
+            Some(range) if is_decided(&range) || vector.is_sorted() || is_narrow(range.clone()) => 0,
+            Some(_) if vector.sketch().is_some() => size_of::<u16>(),
             _ => vector.size_bytes() / vector.len(),
         }
     }
@@ -94,6 +99,11 @@ impl CodeFilter {
             mask.keep_valid(valid);
         }
         true
+    }
+
+    /// The one integer that passes, if [there is a range](Self::range_in) and it has no other.
+    pub fn only_value_in(&self, vector: &Vector) -> Option<i64> {
+        self.range_in(vector).filter(|range| range.start() == range.end())?.into_inner().0.try_into().ok()
     }
 
     /// The integers that pass, if this vector holds its values as integers and the predicate only compares them.
@@ -153,18 +163,29 @@ impl CodeFilter {
         Some(passes)
     }
 
-    fn apply_by_values(&self, predicate: &FrameFormula, vector: &Vector, mask: &mut SelectionMask) -> Option<()> {
-        let (codes, passes) = match vector.values() {
-            Values::Dictionary { words, codes } if words.len() * 4 <= mask.count() => {
-                (codes, self.answers_for_words(predicate, words)?)
+    /// As [`Self::answers`], for each value that a code can stand for. The vector must be of words or of plain integers, and those few.
+    pub fn passing_codes(&self, predicate: &FrameFormula, vector: &Vector) -> Option<Vec<bool>> {
+        match (vector.values(), self.range_in(vector)) {
+            (Values::Dictionary { words, .. }, _) => self.answers_for_words(predicate, words),
+            (&Values::Ints { min, max, .. }, Some(range)) => {
+                Some((min..=max).map(|value| range.contains(&i128::from(value))).chain([false]).collect())
             }
+            (&Values::Ints { min, max, .. }, None) => self.answers(predicate, (min..=max).map(Datum::Int).collect()),
+            _ => None,
+        }
+    }
+
+    fn apply_by_values(&self, predicate: &FrameFormula, vector: &Vector, mask: &mut SelectionMask) -> Option<()> {
+        let codes = match vector.values() {
+            Values::Dictionary { words, codes } if words.len() * 4 <= mask.count() => codes,
             &Values::Ints { min, max, ref offsets }
                 if vector.class() == Class::Int && max.abs_diff(min) < mask.count() as u64 / 8 =>
             {
-                (offsets, self.answers(predicate, (min..=max).map(Datum::Int).collect())?)
+                offsets
             }
             _ => return None,
         };
+        let passes = self.passing_codes(predicate, vector)?;
         let (&null_passes, passes) = passes.split_last()?;
 
         let before = vector.nulls().filter(|_| null_passes).map(|valid| (mask.clone(), valid));
@@ -176,7 +197,9 @@ impl CodeFilter {
         match passes.iter().positions(|&passes| passes == rare).take(MAX_COMPARISONS + 1).collect_vec()[..] {
             [] if rare => mask.keep_rows(0..0),
             [] => {}
-            ref few if few.len() <= MAX_COMPARISONS => with_codes!(codes, codes => mask.keep(codes, among(few, rare))),
+            ref few if few.len() <= MAX_COMPARISONS => {
+                with_codes!(codes, codes => mask.keep(codes, CodeTest::among(few, rare)))
+            }
             _ => with_codes!(codes, codes => mask.keep_each(codes, |code| passes[code.wide() as usize])),
         }
         if let Some((before, valid)) = before {
@@ -213,24 +236,32 @@ pub fn keep_within(vector: &Vector, range: &RangeInclusive<i128>, mask: &mut Sel
         mask.keep_rows(0..0);
     } else if high - low < max - min {
         let (low, high) = (low as u64, high as u64);
+        if let Some(sketch) = vector.sketch().filter(|_| !vector.is_sorted()) {
+            return keep_by_sketch(sketch, offsets, low, high, mask);
+        }
         with_codes!(offsets, codes => match vector.is_sorted() {
             true => mask.keep_rows(
                 codes.partition_point(|code| code.wide() < low)..codes.partition_point(|code| code.wide() <= high),
             ),
-            false => mask.keep(codes, between(low, high)),
+            false => mask.keep(codes, CodeTest::between(low, high)),
         });
     }
 }
 
-fn between<C: Code>(low: u64, high: u64) -> impl Fn(C) -> bool {
-    let (low, width) = (C::narrow(low), C::narrow(high - low));
-    // A code below `low` wraps round to past the width.
-    move |code| C::narrow(code.wide().wrapping_sub(low.wide())) <= width
-}
-
-fn among<C: Code>(few: &[usize], wanted: bool) -> impl Fn(C) -> bool {
-    let few: [C; MAX_COMPARISONS] = std::array::from_fn(|index| C::narrow(few[index % few.len()] as u64));
-    move |code| few.iter().fold(false, |found, &one| found | (code == one)) == wanted
+/// Keeps the rows whose offsets are in `low..=high`, and reads those only where the sketch leaves a doubt.
+fn keep_by_sketch(sketch: &Sketch, offsets: &Codes, low: u64, high: u64, mask: &mut SelectionMask) {
+    let SketchedRange { inside, edges } = sketch.range(low, high);
+    let edges = Vec::from_iter(edges.into_iter().flatten().map(usize::from));
+    let doubtful = (!edges.is_empty()).then(|| mask.clone());
+    match inside.is_empty() {
+        true => mask.keep_rows(0..0),
+        false => mask.keep(sketch.codes(), CodeTest::between(*inside.start() as u64, *inside.end() as u64)),
+    }
+    if let Some(mut doubtful) = doubtful {
+        doubtful.keep(sketch.codes(), CodeTest::among(&edges, true));
+        with_codes!(offsets, codes => doubtful.keep_each(codes, |code| (low..=high).contains(&code.wide())));
+        mask.include(&doubtful);
+    }
 }
 
 /// The operator and the constant, if the conjunct compares the column with one of its own type.
@@ -245,4 +276,45 @@ fn comparison_of(conjunct: &Expr, column: StoredColumn) -> Option<(Operator, Con
         None => (comparison.left(), Constant::Integer(integer_of(constant)?)),
     };
     (compared.is::<Column>() && constant.data_type() == arrow_type(column.ty)).then_some((*comparison.op(), value))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+    use silt_part::BLOCK_ROWS;
+
+    use super::*;
+
+    #[test]
+    fn a_range_keeps_the_same_rows_with_a_sketch_as_without() {
+        let random = &mut StdRng::seed_from_u64(0);
+        for _ in 0..12 {
+            let least = *[i64::MIN, -7, 1 << 60].choose(random).unwrap();
+            let (usual, far) =
+                *[(65_537, 70_000), (40, 1 << 50), (1 << 36, 1 << 36), (1 << 33, 1 << 62)].choose(random).unwrap();
+            let mut values = Vec::from_iter((0..BLOCK_ROWS).map(|_| least + random.random_range(0..usual)));
+            values.iter_mut().step_by(999).for_each(|value| *value = least + random.random_range(0..far));
+            let plain = Vector::from_datums(Class::Int, values.iter().copied().map(Datum::Int));
+            let sketched = plain.clone().with_any_sketch();
+            assert!(sketched.sketch().is_some());
+            for _ in 0..100 {
+                let mut end = || {
+                    let near =
+                        [*values.choose(random).unwrap(), values[999 * random.random_range(0..60)], least + 65_535];
+                    i128::from(*near.choose(random).unwrap()) + random.random_range(-1..=1)
+                };
+                let range = [end()..=end(), end()..=FAR, -FAR..=end()].choose(random).unwrap().clone();
+                let rows = values.len() - random.random_range(0..100);
+                let kept = |vector: &Vector| {
+                    let mut mask = SelectionMask::new(rows, None);
+                    mask.keep_rows(70..rows);
+                    keep_within(vector, &range, &mut mask);
+                    (mask.count(), mask.into_buffer(rows))
+                };
+                assert!(kept(&sketched) == kept(&plain), "{range:?} from {least}");
+            }
+        }
+    }
 }

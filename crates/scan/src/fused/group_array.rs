@@ -29,6 +29,7 @@ use super::group_key::GroupKey;
 use super::grouping::{AggregateCall, Grouping};
 use super::mask::SelectionMask;
 use super::occupancy::{Occupancy, RowBuckets};
+use super::packed_rows;
 
 /// A frame's rows, buckets and values all stay in the processor's first cache.
 const FRAME_ROWS: usize = 2048;
@@ -157,13 +158,24 @@ impl GroupArray {
 
     /// Takes the block that it has just admitted.
     pub fn add(&mut self, mut block: FilteredBlock) -> Result<()> {
+        // Clipping only narrows a vector's bounds, so what was admitted stays so. It takes rows out of their order, which some of
+        // DataFusion's accumulators would show.
+        if self.numbers.is_empty()
+            && let Some(outliers) = block.clip()
+        {
+            self.add_rows(outliers)?;
+        }
+        self.add_rows(block)
+    }
+
+    fn add_rows(&mut self, mut block: FilteredBlock) -> Result<()> {
         let grouping = self.grouping.clone();
         let passing = |(call, column): (&AggregateCall, &CallAccumulator)| match (call.kernel_filter(), column) {
             (Some((Some(code_filter), predicate)), CallAccumulator::Native(_)) => block.passing(predicate, code_filter),
             _ => None,
         };
         let masks = grouping.calls.iter().zip(&self.columns).map(passing).collect_vec();
-        if self.add_by_cells(&mut block, &masks).is_some() {
+        if self.add_by_cells(&mut block, &masks).or_else(|| self.add_packed(&block)).is_some() {
             return Ok(());
         }
         while let Some(mut frame) = block.next_frame(FRAME_ROWS, &mut self.spare_rows)? {
@@ -241,6 +253,22 @@ impl GroupArray {
         self.block_totals.add_up(block, &digits, measures);
         self.take_cells(&digits, &keys, &calls);
         Some(())
+    }
+
+    /// Takes a whole block as [packed rows](packed_rows), if every call takes every row. Otherwise as [`Self::add_by_cells`].
+    fn add_packed(&mut self, block: &FilteredBlock) -> Option<()> {
+        // An array with lanes has so few groups that its rows would wait for each other.
+        block.direct_joins().filter(|joins| joins.is_empty() && self.lanes == 1 && !self.keys.is_empty())?;
+        let mut accumulators = Vec::new();
+        for (call, column, _) in izip!(&self.grouping.calls, &mut self.columns, &self.bases).filter(|it| it.2.is_none())
+        {
+            let has_nulls = call.kernel_inputs().iter().any(|input| block.vectors[input.vector].nulls().is_some());
+            match column {
+                CallAccumulator::Native(own) if call.kernel_filter().is_none() && !has_nulls => accumulators.push(own),
+                _ => return None,
+            }
+        }
+        packed_rows::add(block, &self.keys, accumulators, &mut self.occupancy)
     }
 
     fn take_cells(&mut self, digits: &[Digit], keys: &[KeyInCells], calls: &[CallInCells]) {
@@ -360,7 +388,7 @@ fn key_in_cells(
         }
         None => None,
     };
-    let (codes, ordinals) = key.codes_of(vector, MAX_CELLS)?;
+    let (codes, ordinals) = key.codes_of(vector, MAX_CELLS, block.count())?;
     let digit = push_digit(digits, Digit { codes, through, radix: ordinals.len() }, block)?;
     Some(KeyInCells { digit, validity, ordinals, stride })
 }
@@ -407,7 +435,7 @@ impl FinishedArray {
     pub fn columns(&self, firsts: &[u32]) -> Result<Vec<ArrayRef>> {
         let values = |(key, stride): &(GroupKey, u32)| match self.keys.len() == 1 && *stride == 1 {
             true => key.values(firsts.to_vec()),
-            false => key.values(firsts.iter().map(|first| first / stride % key.radix).collect()),
+            false => key.values(ordinals_in(firsts, *stride, key.radix)),
         };
         let mut arrays = self.grouping.keys.evaluate_on(self.keys.iter().map(values).try_collect()?, firsts.len())?;
         for states in &self.states {
@@ -418,11 +446,25 @@ impl FinishedArray {
 
     /// One of the [columns](Self::columns), which must not be a key.
     pub fn state_column(&self, column: usize, firsts: &[u32]) -> Result<ArrayRef> {
+        let (states, index) = self.states_with(column)?;
+        Ok(self.states_of(states, firsts)?.swap_remove(index))
+    }
+
+    /// For each bucket, an integer that is ordered as its value in such a column is, if the array has those.
+    pub fn ordered_totals(&self, column: usize) -> Option<&[i64]> {
+        match self.states_with(column).ok()? {
+            (CallStates::Native(accumulator), 0) if self.lanes == 1 => accumulator.ordered_totals(&self.counts),
+            _ => None,
+        }
+    }
+
+    /// The states that a column is among, and its place there.
+    fn states_with(&self, column: usize) -> Result<(&CallStates, usize)> {
         let mut index = column - self.grouping.keys.expressions().len();
         for (call, states) in self.grouping.calls.iter().zip(&self.states) {
             match index.checked_sub(call.function.state_fields()?.len()) {
                 Some(later) => index = later,
-                None => return Ok(self.states_of(states, firsts)?.swap_remove(index)),
+                None => return Ok((states, index)),
             }
         }
         unreachable!("the aggregate has no column {column}")
@@ -441,6 +483,21 @@ impl FinishedArray {
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }
+}
+
+/// `bucket / stride % radix` for each bucket. Where they ascend, it seldom has to divide.
+fn ordinals_in(buckets: &[u32], stride: u32, radix: u32) -> Vec<u32> {
+    // Each of these buckets has the ordinal of the first, or with a stride of one, one more than the last.
+    let (mut stretch, mut first) = (0..0, 0);
+    let ordinal = |&bucket: &u32| {
+        if !stretch.contains(&bucket) {
+            let length = if stride == 1 { radix } else { stride };
+            let start = bucket - bucket % length;
+            (stretch, first) = (start..start + length, start / stride % radix);
+        }
+        if stride == 1 { bucket - stretch.start } else { first }
+    };
+    buckets.iter().map(ordinal).collect()
 }
 
 /// The places of the frame's rows that pass a call's filter and have no null argument, unless all are sure to.

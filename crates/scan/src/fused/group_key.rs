@@ -29,9 +29,13 @@ use silt_sql::types::TimeZone;
 
 use super::Expr;
 use super::formula::{Frame, StoredColumn, code_at, integers};
+use super::simd::widest;
 use super::term::array_of;
 
 const MICROS_A_DAY: i64 = 86_400_000_000;
+/// Dividing this many rows together costs about as much as listing one and dividing it alone.
+const MAX_DIVIDED_PER_WANTED: usize = 6;
+const MAX_QUOTIENT: u64 = 1 << 12;
 
 /// A column that the keys use.
 #[derive(Clone, Copy)]
@@ -74,7 +78,7 @@ pub fn step_of(key: &Expr, ty: ColumnType) -> Option<i64> {
 
 impl KeyColumn {
     /// The first and last multiples of the step that the vector's values fall in.
-    fn span(&self, vector: &Vector) -> Option<(i64, i64)> {
+    pub fn span(&self, vector: &Vector) -> Option<(i64, i64)> {
         let Values::Ints { min, max, .. } = *vector.values() else { return None };
         // Before 1970, not every function rounds a time down, and infinity is in no step.
         let is_irregular =
@@ -101,6 +105,17 @@ enum KeyEncoding {
         /// Each ordinal's word, once they are asked for.
         words: OnceLock<silt_core::Result<ArrayRef>>,
     },
+}
+
+/// How a key's ordinals follow from the low 32 bits of its codes.
+pub enum PackedOrdinals<'a> {
+    /// `lowest + (start + code) >> shift`.
+    Shifted {
+        lowest: u32,
+        start: u32,
+        shift: u32,
+    },
+    Recoded(&'a [u32]),
 }
 
 impl GroupKey {
@@ -229,13 +244,33 @@ impl GroupKey {
         }
     }
 
+    /// The codes of its column in an admitted block, and their ordinals. It is `None` if the column is a joined one, has nulls, or
+    /// would need a division.
+    pub fn packed<'a>(&'a self, vectors: &'a [Arc<Vector>]) -> Option<(&'a Codes, PackedOrdinals<'a>)> {
+        let KeyColumn { column, step } = self.source;
+        let vector = Some(&vectors[column.vector]).filter(|vector| column.table == 0 && vector.nulls().is_none())?;
+        match (&self.encoding, vector.values()) {
+            (KeyEncoding::Words { latest: Some((_, recoded)), .. }, Values::Dictionary { codes, .. }) => {
+                Some((codes, PackedOrdinals::Recoded(recoded)))
+            }
+            (&KeyEncoding::Ints { first }, &Values::Ints { min, max, ref offsets }) => {
+                let shift = u32::try_from(step).ok().filter(|step| step.is_power_of_two())?.trailing_zeros();
+                let start = min.rem_euclid(step) as u32;
+                u32::try_from(max.abs_diff(min)).ok()?.checked_add(start)?;
+                let lowest = min.div_euclid(step).abs_diff(first) as u32 + 1;
+                Some((offsets, PackedOrdinals::Shifted { lowest, start, shift }))
+            }
+            _ => unreachable!("the block was admitted"),
+        }
+    }
+
     pub fn column(&self) -> StoredColumn {
         self.source.column
     }
 
     /// Codes that tell the ordinals of an admitted vector's rows, but for its nulls, and the ordinal of each code. It is
-    /// `None` if there would be more than `most` codes, or if they would be slow to make.
-    pub fn codes_of(&self, vector: &Vector, most: usize) -> Option<(Codes, Vec<u32>)> {
+    /// `None` if there would be more than `most` codes, or if they would be slow to make for only `wanted_rows`.
+    pub fn codes_of(&self, vector: &Vector, most: usize, wanted_rows: usize) -> Option<(Codes, Vec<u32>)> {
         match (&self.encoding, vector.values()) {
             (KeyEncoding::Words { latest: Some((_, recoded)), .. }, Values::Dictionary { codes, .. }) => {
                 (recoded.len() <= most).then(|| (codes.clone(), recoded.clone()))
@@ -247,6 +282,14 @@ impl GroupKey {
                     step if self.is_in_order(vector) && high.abs_diff(low) <= u16::MAX.into() => {
                         let starts = Vec::from_iter((low + 1..=high).map(|value| (value * step).abs_diff(min)));
                         with_codes!(offsets, offsets => ascending_codes(offsets, &starts))
+                    }
+                    step if vector.len() <= wanted_rows * MAX_DIVIDED_PER_WANTED && step <= MICROS_A_DAY => {
+                        let start = min.rem_euclid(step) as u64;
+                        with_codes!(offsets, offsets => match high.abs_diff(low) {
+                            0..=0xff => Codes::U8(quotients(offsets, start, step).into()),
+                            0x100..MAX_QUOTIENT => Codes::U16(quotients(offsets, start, step).into()),
+                            _ => return None,
+                        })
                     }
                     _ => return None,
                 };
@@ -274,11 +317,15 @@ impl GroupKey {
                     known.for_each(|(word, &ordinal)| words[ordinal as usize] = Datum::Bytes(word));
                     Vector::arrow_of(column.ty, words.into_iter())
                 });
-                Ok(take(
-                    words.as_ref().map_err(|error| to_datafusion(error.clone()))?,
-                    &UInt32Array::from(ordinals),
-                    None,
-                )?)
+                let words = words.as_ref().map_err(|error| to_datafusion(error.clone()))?;
+                // Without its one null, no bit of validity is taken for each row.
+                let (words, ordinals) = match ordinals.contains(&0) {
+                    true => (words.clone(), ordinals),
+                    false => {
+                        (words.slice(1, words.len() - 1), ordinals.into_iter().map(|ordinal| ordinal - 1).collect())
+                    }
+                };
+                Ok(take(&words, &UInt32Array::from(ordinals), None)?)
             }
         }
     }
@@ -302,6 +349,26 @@ fn add(buckets: &mut [u32], stride: u32, vector: &Vector, rows: &[u32], ordinal:
     }
 }
 
+/// `(start + offset) / step` for each offset, many at a time. The step is at most a day, and each quotient less than [`MAX_QUOTIENT`].
+///
+/// With a half added to the dividend, the true quotient is at least 2⁻³⁸ from any integer, and the floats err by less than 2⁻³⁹.
+fn quotients<C: Code, Q: Code>(offsets: &[C], start: u64, step: i64) -> Vec<Q> {
+    // From here to twice as much, a float's low bits are its integer.
+    const INTEGERS: f64 = (1_u64 << 52) as f64;
+    let (inverse, mut quotients) = (1.0 / step as f64, vec![Q::narrow(0); offsets.len()]);
+    widest(
+        #[inline(always)]
+        || {
+            for (quotient, offset) in quotients.iter_mut().zip(offsets) {
+                let dividend =
+                    f64::from_bits(INTEGERS.to_bits() | offset.wide().wrapping_add(start)) - (INTEGERS - 0.5);
+                *quotient = Q::narrow((dividend * inverse - 0.5 + 1.5 * INTEGERS).to_bits());
+            }
+        },
+    );
+    quotients
+}
+
 /// For each of some ascending offsets, how many of the ascending `starts` it has reached.
 fn ascending_codes<C: Code>(offsets: &[C], starts: &[u64]) -> Codes {
     // The binary searches take their steps together, so that the processor waits for many misses of its cache at once.
@@ -314,11 +381,15 @@ fn ascending_codes<C: Code>(offsets: &[C], starts: &[u64]) -> Codes {
         }
         candidates -= half;
     }
-    let mut codes = Vec::with_capacity(offsets.len());
-    for (code, end) in places.into_iter().chain([offsets.len()]).enumerate() {
-        codes.resize(end, code as u16);
-    }
-    Codes::U16(codes.into())
+    places.push(offsets.len());
+    if starts.len() <= u8::MAX.into() { Codes::U8(runs(&places).into()) } else { Codes::U16(runs(&places).into()) }
+}
+
+/// A run of each code from zero up, which ends where `ends` says.
+fn runs<C: Code>(ends: &[usize]) -> Vec<C> {
+    let mut codes = Vec::with_capacity(ends.last().copied().unwrap_or(0));
+    (0..).zip(ends).for_each(|(code, &end)| codes.resize(end, C::narrow(code)));
+    codes
 }
 
 /// Does the same as [`add`] for ascending ordinals. It finds each stretch of equal ones by binary search, so most of
@@ -330,5 +401,23 @@ fn add_stretches(buckets: &mut [u32], stride: u32, rows: &[u32], ordinal: impl F
         let end = start + rows[start..].partition_point(|&row| ordinal(row) == value);
         buckets[start..end].iter_mut().for_each(|bucket| *bucket += stride * value);
         start = end;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quotients_are_exact_at_both_ends_of_every_step() {
+        for step in [WORD_BITS, 1_000_000, 60_000_000, 3_600_000_000, MICROS_A_DAY].map(i64::unsigned_abs) {
+            for start in [0, 1, step - 1] {
+                let dividends =
+                    (0..MAX_QUOTIENT).flat_map(|whole| [0, 1, step / 2, step - 1].map(|it| whole * step + it));
+                let offsets = Vec::from_iter(dividends.filter_map(|dividend| dividend.checked_sub(start)));
+                let expected = Vec::from_iter(offsets.iter().map(|offset| ((start + offset) / step) as u16));
+                assert!(quotients::<u64, u16>(&offsets, start, step as i64) == expected, "{step} from {start}");
+            }
+        }
     }
 }

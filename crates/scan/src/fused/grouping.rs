@@ -11,6 +11,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 
 use super::Expr;
 use super::accumulator::AggregateKernel;
+use super::arranged::ColumnUse;
 use super::chain::Chain;
 use super::filter::CodeFilter;
 use super::formula::{Frame, FrameFormula, StoredColumn};
@@ -159,6 +160,20 @@ impl Grouping {
             is_one_to_one: keys.iter().all(|key| key.is::<Column>() || is_bitmap_word(key)),
             calls,
         })
+    }
+
+    /// What it needs of each of the scan's columns. Returns `None` if it might show the order of its rows.
+    pub fn column_uses(&self, columns: usize) -> Option<Vec<ColumnUse>> {
+        let mut uses = vec![ColumnUse::Unread; columns];
+        for &source in self.sources.iter().filter(|source| source.column.table == 0) {
+            uses[source.column.vector] = if source.step > 1 { ColumnUse::Stepped(source) } else { ColumnUse::Whole };
+        }
+        for call in &self.calls {
+            call.kernel.as_ref()?;
+            let inputs = call.arguments.inputs.iter().chain(call.filter.iter().flat_map(|filter| &filter.1.inputs));
+            inputs.filter(|input| input.table == 0).for_each(|input| uses[input.vector] = ColumnUse::Whole);
+        }
+        Some(uses)
     }
 }
 

@@ -3,7 +3,7 @@
 //!
 //! A bucket has a cost even if no row reaches it, so the array may only grow in proportion to the rows seen. A key with
 //! a million values gets an array once some tens of thousands of rows have come, and keys that keep outgrowing their
-//! array end up hashed. The first blocks are *deferred* until those rows have come, so that a long scan hashes nothing, and
+//! array end up hashed. The first blocks are *deferred* until those rows have come or can be foreseen, so that a long scan hashes nothing, and
 //! has all its groups in one array.
 
 use std::sync::Arc;
@@ -30,7 +30,7 @@ use crate::leaf::ARRAY_GROUPS;
 /// again.
 pub const MAX_GROUPS: usize = ARRAY_GROUPS as usize;
 /// Making this many buckets, and looking through them at the end, costs about as much as hashing a row.
-const BUCKETS_PER_ROW: usize = 16;
+const BUCKETS_PER_ROW: usize = 32;
 const FREE_BUCKETS: usize = 256;
 const FREE_WORDS: usize = 64;
 const MAX_DEFERRED_BYTES: usize = 8 << 20;
@@ -94,7 +94,7 @@ impl PartialGroups {
         flushes.try_flatten()
     }
 
-    fn add_or_defer(&mut self, block: FilteredBlock) -> Result<()> {
+    pub fn add_or_defer(&mut self, block: FilteredBlock) -> Result<()> {
         if self.rows > 0 || block.count() == 0 {
             return self.add(block);
         }
@@ -106,6 +106,8 @@ impl PartialGroups {
 
         let rows: usize = self.deferred.iter().map(FilteredBlock::count).sum();
         let may_defer = self.deferred_bytes < MAX_DEFERRED_BYTES && self.deferred.len() < MAX_DEFERRED_BLOCKS;
+        // A selective filter may leave too few rows in the blocks that can be held. The rest are taken to be like them.
+        let rows = if may_defer { rows } else { rows.max(self.expected_rows(rows)) };
         match self.keys_for(&self.deferred).filter(|keys| GroupArray::buckets(keys) <= MAX_GROUPS) {
             Some(keys) if GroupArray::buckets(&keys) > buckets_paid_by(rows) && may_defer => return Ok(()),
             Some(keys) if self.deferred.len() > 1 && self.can_afford(&keys, rows) => {
@@ -116,12 +118,19 @@ impl PartialGroups {
         self.add_deferred()
     }
 
+    /// How many rows the whole partition is likely to have, if the deferred blocks have so many.
+    fn expected_rows(&self, deferred_rows: usize) -> usize {
+        let visited: usize = self.deferred.iter().map(|block| block.rows_visited).sum();
+        let spec = self.deferred[0].chain().scan().spec();
+        deferred_rows * (spec.rows_visited() as usize / spec.partitions / visited.max(1))
+    }
+
     fn add_deferred(&mut self) -> Result<()> {
         self.deferred_bytes = 0;
         std::mem::take(&mut self.deferred).into_iter().try_for_each(|block| self.add(block))
     }
 
-    pub fn add(&mut self, block: FilteredBlock) -> Result<()> {
+    fn add(&mut self, block: FilteredBlock) -> Result<()> {
         if block.count() == 0 {
             return Ok(());
         }

@@ -6,7 +6,7 @@ use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use silt_part::prefetch_ahead;
 use silt_part::vector::{Code, Codes};
 
-use super::simd::{SET_BITS, bits_of, widest};
+use super::simd::{CodeTest, SET_BITS, bits_at, bits_of, widest};
 
 const LINE_BYTES: usize = 64;
 
@@ -34,6 +34,11 @@ impl SelectionMask {
         mask
     }
 
+    /// One in which no row is wanted.
+    pub fn empty(rows: usize) -> Self {
+        Self { words: vec![0; rows.div_ceil(64)], count: 0, taken: 0 }
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }
@@ -53,6 +58,16 @@ impl SelectionMask {
         Codes::U8(Vec::from_iter(codes).into_flattened().into_flattened().into())
     }
 
+    /// The mask of a block that is made of these rows, in this order. This block has `own_rows`.
+    pub fn at_rows(&self, rows: &[u16], own_rows: usize) -> Self {
+        if self.count == own_rows {
+            return Self::new(rows.len(), None);
+        }
+        let mut mask = Self { words: bits_at(self.words(), rows), count: 0, taken: 0 };
+        mask.recount();
+        mask
+    }
+
     pub fn into_buffer(self, rows: usize) -> BooleanBuffer {
         BooleanBuffer::new(self.words.into(), 0, rows)
     }
@@ -70,9 +85,12 @@ impl SelectionMask {
     }
 
     pub fn keep_rows(&mut self, rows: Range<usize>) {
-        let below = |row: usize, first: usize| !u64::MAX.unbounded_shl(row.saturating_sub(first) as u32);
-        for (word, first) in self.words.iter_mut().zip((0..).step_by(64)) {
-            *word &= below(rows.end, first) & !below(rows.start, first);
+        let [first, last] = [rows.start, rows.end].map(|row| (row / 64).min(self.words.len()));
+        self.words[..first].fill(0);
+        self.words[first..].iter_mut().take(1).for_each(|word| *word &= u64::MAX << (rows.start % 64));
+        if let Some((word, later)) = self.words[last..].split_first_mut() {
+            *word &= !(u64::MAX << (rows.end % 64));
+            later.fill(0);
         }
         self.recount();
     }
@@ -80,6 +98,26 @@ impl SelectionMask {
     pub fn keep_valid(&mut self, valid: &NullBuffer) {
         self.words.iter_mut().zip(valid.inner().bit_chunks().iter_padded()).for_each(|(word, valid)| *word &= valid);
         self.recount();
+    }
+
+    /// Also keeps the rows of another mask of the same block.
+    pub fn include(&mut self, other: &Self) {
+        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word |= other);
+        self.recount();
+    }
+
+    /// Moves these rows to a mask of their own, unless none of them is wanted. They may lie past the end of this one.
+    pub fn split_off(&mut self, rows: impl Iterator<Item = u32>) -> Option<Self> {
+        let mut moved: Option<Self> = None;
+        for row in rows {
+            let (index, bit) = (row as usize / 64, 1 << (row % 64));
+            if self.words().get(index).is_some_and(|word| word & bit != 0) {
+                let moved = moved.get_or_insert_with(|| Self::empty(self.words.len() * 64));
+                (self.words[index], self.count) = (self.words[index] & !bit, self.count - 1);
+                (moved.words[index], moved.count) = (moved.words[index] | bit, moved.count + 1);
+            }
+        }
+        moved
     }
 
     /// Takes back the rows of `before` that are null.
@@ -90,12 +128,26 @@ impl SelectionMask {
     }
 
     /// Keeps the rows whose codes pass. There may be more codes than rows, if a later snapshot has extended the chunk.
-    pub fn keep<C: Code>(&mut self, codes: &[C], passes: impl Fn(C) -> bool) {
+    pub fn keep<C: Code>(&mut self, codes: &[C], test: CodeTest<C>) {
+        let done = test.keep_by_masks(codes, &mut self.words);
+        // Each kind of test has a loop of its own, which can then be vectorised.
+        match test {
+            CodeTest::Between { low, width } => {
+                self.keep_from(done, codes, move |code| CodeTest::Between { low, width }.passes(code));
+            }
+            CodeTest::Among { few, is_wanted } => {
+                self.keep_from(done, codes, move |code| CodeTest::Among { few, is_wanted }.passes(code));
+            }
+        }
+    }
+
+    /// Leaves the words before `first_word` as they are.
+    fn keep_from<C: Code>(&mut self, first_word: usize, codes: &[C], passes: impl Fn(C) -> bool) {
         let (whole, rest) = codes.as_chunks::<64>();
         widest(
             #[inline(always)]
             || {
-                for (word, codes) in self.words.iter_mut().zip(whole) {
+                for (word, codes) in self.words[first_word..].iter_mut().zip(&whole[first_word..]) {
                     if *word != 0 {
                         (0..64).step_by(LINE_BYTES / size_of::<C>()).for_each(|row| prefetch_ahead(codes, row));
                         *word &= bits(codes, &passes);
@@ -112,7 +164,7 @@ impl SelectionMask {
     /// The same, for a test that cannot be made of many rows at once. It is made only of those that are wanted.
     pub fn keep_each<C: Code>(&mut self, codes: &[C], passes: impl Fn(C) -> bool) {
         if self.count * 4 > codes.len() {
-            return self.keep(codes, passes);
+            return self.keep_from(0, codes, passes);
         }
         for (word, codes) in self.words.iter_mut().zip(codes.chunks(64)) {
             let mut left = std::mem::take(word);
@@ -193,4 +245,45 @@ fn bits<C: Code>(codes: &[C; 64], passes: impl Fn(C) -> bool) -> u64 {
         bits |= u64::from(bits_of(sixteen)) << (16 * index);
     }
     bits
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn check<C: Code>(codes: &[u64], live: &BooleanBuffer, few: &[usize], is_wanted: bool) {
+        let codes = Vec::from_iter(codes.iter().copied().map(C::narrow));
+        let ends = [few[0], few[few.len() - 1]].map(|end| C::narrow(end as u64).wide());
+        let (low, high) = (ends[0].min(ends[1]), ends[0].max(ends[1]));
+        let check = |test: CodeTest<C>, passes: &dyn Fn(C) -> bool| {
+            let mut mask = SelectionMask::new(live.len(), Some(live));
+            mask.keep(&codes, test);
+            let expected = BooleanBuffer::collect_bool(live.len(), |row| live.value(row) && passes(codes[row]));
+            assert_eq!((mask.count(), mask.into_buffer(live.len())), (expected.count_set_bits(), expected));
+        };
+        check(CodeTest::between(low, high), &|code| (low..=high).contains(&code.wide()));
+        check(CodeTest::among(few, is_wanted), &|code| few.iter().any(|&it| C::narrow(it as u64) == code) == is_wanted);
+    }
+
+    proptest! {
+        #[test]
+        fn a_mask_keeps_exactly_the_rows_that_pass(
+            rows in prop::collection::vec((-4..4_i64, any::<bool>()), 1..400),
+            few in prop::collection::vec(-4..4_isize, 1..=4), is_wanted: bool, later_rows in 0..100_usize,
+            start in 0..450_usize, end in 0..450_usize,
+        ) {
+            let live = BooleanBuffer::from_iter(rows.iter().map(|row| row.1));
+            let codes = Vec::from_iter(rows.iter().map(|row| row.0 as u64).chain(std::iter::repeat_n(0, later_rows)));
+            let few = Vec::from_iter(few.into_iter().map(isize::cast_unsigned));
+            for check in [check::<u8>, check::<u16>, check::<u32>, check::<u64>] {
+                check(&codes, &live, &few, is_wanted);
+            }
+            let mut mask = SelectionMask::new(live.len(), Some(&live));
+            mask.keep_rows(start..end);
+            let expected = BooleanBuffer::collect_bool(live.len(), |row| live.value(row) && (start..end).contains(&row));
+            prop_assert_eq!((mask.count(), mask.into_buffer(live.len())), (expected.count_set_bits(), expected));
+        }
+    }
 }

@@ -36,6 +36,8 @@ use super::integer_keys::IntegerNumbers;
 const MAX_ENTRIES: usize = 2 * MAX_GROUPS;
 /// The most groups in a table of integer keys. They are all held while the ordinary operator takes over.
 const MAX_INTEGER_GROUPS: usize = 1 << 20;
+/// Hashing this many batches takes less time than clearing an array for a million keys.
+const FEW_BATCHES: usize = 2;
 const MAX_PREFIXES: usize = 1 << 10;
 /// With several prefixes, the arrays may have this many entries for each row that has come.
 const ENTRIES_PER_ROW: usize = 64;
@@ -78,7 +80,7 @@ pub fn stream_of(groups: RecordBatch, memory: MemoryReservation) -> SendableReco
     Box::pin(RecordBatchStreamAdapter::new(schema, batches))
 }
 
-/// Merges partial states in arrays, if their keys allow. The aggregate must [have mergeable states](has_mergeable_states).
+/// Merges partial states in arrays, if they are many and their keys allow. The aggregate must [have mergeable states](has_mergeable_states).
 pub async fn merge_in_arrays(
     aggregate: &AggregateExec,
     states: SendableRecordBatchStream,
@@ -87,6 +89,18 @@ pub async fn merge_in_arrays(
 ) -> Result<Merged> {
     let keys = keys_of(aggregate);
     if !ArrayNumbers::suit(&keys) {
+        return Ok(Merged::Unfinished(states));
+    }
+    let (schema, few_rows) = (states.schema(), FEW_BATCHES * context.session_config().batch_size());
+    let (mut rest, mut first, mut rows) = (states.fuse(), Vec::new(), 0);
+    while rows <= few_rows
+        && let Some(batch) = rest.try_next().await?
+    {
+        rows += batch.num_rows();
+        first.push(Ok(batch));
+    }
+    let states = Box::pin(RecordBatchStreamAdapter::new(schema, stream::iter(first).chain(rest)));
+    if rows <= few_rows {
         return Ok(Merged::Unfinished(states));
     }
     merge(aggregate, GroupNumbers::InArrays(ArrayNumbers::new(&keys)?), states, context, time).await
@@ -253,34 +267,28 @@ impl ArrayNumbers {
         if self.make_room(&stretches, integers).is_none() {
             return Ok(None);
         }
-        let mut groups = Vec::with_capacity(integers.len());
+        let (mut groups, mut fresh) = (vec![0; integers.len()], self.integers.len());
+        self.integers.resize(fresh + integers.len(), 0);
         for (prefix, rows) in stretches {
-            let array = &mut self.arrays[prefix];
-            groups.extend(rows.map(|row| {
-                let integer = integers.value(row);
-                let entry = match integers.is_null(row) {
-                    true => &mut array.null_entry,
-                    false => &mut array.entries[integer.abs_diff(array.least) as usize],
-                };
-                // Whether the group is new cannot be predicted, so this has no branch on it.
-                let fresh = self.integers.len();
-                *entry = if *entry == 0 { fresh as u32 + 1 } else { *entry };
-                let group = *entry as usize - 1;
-                self.integers.push(integer);
-                self.integers.truncate(fresh + usize::from(group == fresh));
-                group
-            }));
+            let own = integers.slice(rows.start, rows.len());
+            fresh = self.arrays[prefix].number(&own, &mut groups[rows], &mut self.integers, fresh);
             if self.prefixes.is_some() {
-                self.prefix_numbers.resize(self.integers.len(), prefix as u32);
+                self.prefix_numbers.resize(fresh, prefix as u32);
             }
         }
+        self.integers.truncate(fresh);
         Ok(Some(groups))
     }
 
     /// Divides the rows into stretches with one prefix, and gives the number of each one's prefix.
     fn stretches(&mut self, prefix: &[ArrayRef], rows: usize) -> Result<Vec<(usize, Range<usize>)>> {
         let Some(prefixes) = &mut self.prefixes else { return Ok(vec![(0, 0..rows)]) };
-        let ranges = partition(prefix)?.ranges();
+        let ranges = match prefix {
+            [only] if let Some(text) = only.as_string_view_opt().filter(|text| text.null_count() == 0) => {
+                runs_of(text.views())
+            }
+            _ => partition(prefix)?.ranges(),
+        };
         let firsts = UInt32Array::from_iter_values(ranges.iter().map(|range| range.start as u32));
         let mut numbers = Vec::new();
         prefixes.intern(&take_arrays(prefix, &firsts, None)?, &mut numbers)?;
@@ -329,7 +337,35 @@ impl ArrayNumbers {
     }
 }
 
+/// Rows with the very same view have the same text, so no string is compared. Neighbouring runs may have the same text too.
+fn runs_of(views: &[u128]) -> Vec<Range<usize>> {
+    let mut end = 0;
+    let run = |run: &[u128]| {
+        end += run.len();
+        end - run.len()..end
+    };
+    views.chunk_by(u128::eq).map(run).collect()
+}
+
 impl PrefixArray {
+    /// Finds the group of each integer, which it must reach. New groups are numbered from `fresh`, and their integers are put at those
+    /// places in `known`. Returns the next number.
+    fn number(&mut self, integers: &Int64Array, groups: &mut [usize], known: &mut [i64], mut fresh: usize) -> usize {
+        let (least, entries, nulls) = (self.least, &mut self.entries[..], integers.nulls());
+        for (row, (&integer, group)) in integers.values().iter().zip(groups).enumerate() {
+            let entry = match nulls.is_some_and(|nulls| nulls.is_null(row)) {
+                true => &mut self.null_entry,
+                false => &mut entries[integer.wrapping_sub(least) as usize],
+            };
+            // Whether the group is new cannot be predicted, so this has no branch on it.
+            let is_new = *entry == 0;
+            *entry = std::hint::select_unpredictable(is_new, fresh as u32 + 1, *entry);
+            (*group, known[fresh]) = (*entry as usize - 1, integer);
+            fresh += usize::from(is_new);
+        }
+        fresh
+    }
+
     fn reach(&mut self, low: i64, high: i64, most_entries: usize) -> Option<()> {
         let len = self.entries.len();
         let (least, greatest) = if len == 0 { (low, high) } else { (self.least, self.least + (len as i64 - 1)) };

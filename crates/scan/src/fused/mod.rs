@@ -12,7 +12,9 @@
 //! 4. [`group_key`] and [`group_array`] compute each row's bucket in an array of groups, without hashing.
 //! 5. [`term`], [`plain_term`] and [`accumulator`] compute the aggregates' arguments and add them to their buckets.
 //!
-//! Where a block has few groups, [`block_totals`] does the last four for many rows at a time.
+//! Where a block has few groups, [`block_totals`] does the last four for many rows at a time, by a [`strip`] or as [`masked_rows`].
+//! Where it has many, and most of its rows are wanted, [`packed_rows`] does. Where a filter keeps wanting few of its rows, the block is
+//! [`arranged`] so that they lie together.
 //!
 //! A step takes a block only if the block's codes and bounds allow it, and otherwise falls back to DataFusion's
 //! expressions, hash tables and accumulators. The answer is the same either way. Grouping keys and all but the simplest
@@ -23,6 +25,7 @@
 //! worker, and `SET silt.fuse = off` gives the plan that it is tested against.
 
 mod accumulator;
+mod arranged;
 mod block_totals;
 mod chain;
 mod direct_join;
@@ -37,13 +40,17 @@ mod integer_keys;
 mod known_keys;
 mod layouts;
 mod mask;
+mod masked_rows;
 mod merge;
 mod occupancy;
+mod packed_rows;
 mod partial_states;
 mod plain_term;
 mod reuse;
 mod simd;
+mod spilled_groups;
 mod stream_input;
+mod strip;
 mod term;
 mod top_k;
 
@@ -58,7 +65,9 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet, RecordOutput, Time};
+use datafusion::physical_plan::metrics::{
+    BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet, RecordOutput, SpillMetrics, Time,
+};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
@@ -70,6 +79,8 @@ use silt_sql::batch_rows::shortened;
 use silt_sql::plan_walk::Walk;
 use silt_sql::scratch::note_batch;
 
+pub use self::arranged::ArrangementCache;
+use self::arranged::Arranger;
 pub use self::chain::can_join_directly;
 use self::chain::{Chain, RunningChain};
 use self::formula::{Frame, FrameFormula};
@@ -83,8 +94,10 @@ pub use self::merge::{
 pub use self::partial_states::PartialStates;
 use self::reuse::Reusing;
 pub use self::reuse::{Reuse, SummaryCache};
+use self::spilled_groups::{SpillingAggregate, is_last_hashing_step};
 pub use self::stream_input::{read_once, read_once_in_order};
 use self::top_k::TopK;
+use crate::buckets::Batches;
 
 /// A physical plan.
 pub type Plan = Arc<dyn ExecutionPlan>;
@@ -92,12 +105,15 @@ type Expr = Arc<dyn PhysicalExpr>;
 
 /// A hash table of fewer groups stays in the processor's cache, and is left alone.
 const MERGED_GROUPS: u64 = 1 << 14;
+/// Fewer states than this are hashed sooner than an array that their keys lie far apart in could be cleared.
+const MIN_STATES_FOR_ARRAYS: usize = 1 << 10;
 /// A query whose batches are this short has rows of half a kilobyte or more.
 const WIDE_BATCH_ROWS: usize = 1024;
 
 /// Puts a [`FusedExec`] above each sequence of operators that it can replace. `groups` is the most groups that any
-/// aggregate is expected to make, and `batch_rows` the most rows in the query's batches.
-pub fn fuse(plan: Plan, groups: u64, batch_rows: usize) -> Result<Plan> {
+/// aggregate is expected to make, and `batch_rows` the most rows in the query's batches. If groups `may_spill`, one
+/// also goes above the last step of each aggregate.
+pub fn fuse(plan: Plan, groups: u64, may_spill: bool, batch_rows: usize) -> Result<Plan> {
     let fuse = |plan: Plan| {
         let has_too_many_groups = plan.is::<AggregateExec>() && groups > MAX_GROUPS as u64;
         if has_too_many_groups || may_have_wide_groups(&plan, batch_rows) || Fusion::of(&plan).is_none() {
@@ -109,8 +125,10 @@ pub fn fuse(plan: Plan, groups: u64, batch_rows: usize) -> Result<Plan> {
         };
         Ok(Transformed::new(fused, true, TreeNodeRecursion::Jump))
     };
-    let merge = |plan: Plan| match as_merge(&plan) {
-        Some(_) if groups >= MERGED_GROUPS => Ok(Transformed::yes(FusedExec::over(plan))),
+    let merge = |plan: Plan| match as_last_step(&plan) {
+        Some(last) if may_spill || (groups >= MERGED_GROUPS && may_merge_in_arrays(last)) => {
+            Ok(Transformed::yes(FusedExec::over(plan)))
+        }
         _ => Ok(Transformed::no(plan)),
     };
     plan.transform_down(fuse)?.data.transform_up(merge).data()
@@ -123,28 +141,41 @@ fn may_have_wide_groups(plan: &Plan, batch_rows: usize) -> bool {
         && plan.schema().fields().iter().any(|field| !field.data_type().is_primitive())
 }
 
-/// The operator, if it is a final aggregate that can be [merged in arrays](merge).
-fn as_merge(plan: &Plan) -> Option<&AggregateExec> {
-    plan.downcast_ref().filter(|aggregate| may_merge_in_arrays(aggregate))
+fn as_last_step(plan: &Plan) -> Option<&AggregateExec> {
+    plan.downcast_ref().filter(|aggregate| is_last_hashing_step(aggregate))
 }
 
-/// Runs one partition of such an aggregate.
-async fn run_merge(
+/// Runs one partition of such a step: [in arrays](merge) if it can, and otherwise in a table that [spills](spilled_groups).
+async fn run_last_step(
     plan: Plan,
     partition: usize,
     context: Arc<TaskContext>,
+    spills: SpillMetrics,
     time: Time,
-) -> Result<SendableRecordBatchStream> {
-    let aggregate = as_merge(&plan).expect("the caller has asked");
-    let states = aggregate.input().execute(partition, context.clone())?;
-    let merged = match merge_in_arrays(aggregate, states, &context, &time).await? {
-        Merged::Unfinished(states) => merge_by_integers(aggregate, states, &context, &time).await?,
-        whole => whole,
-    };
-    match merged {
-        Merged::Whole(groups, memory) => Ok(stream_of(groups, memory)),
-        Merged::Unfinished(states) => stream_input::run_on(&plan, states, context),
+) -> Result<Batches> {
+    let aggregate = as_last_step(&plan).expect("the caller has asked");
+    let mut rows = aggregate.input().execute(partition, context.clone())?;
+    if may_merge_in_arrays(aggregate) {
+        let (schema, mut rest, mut first, mut count) = (rows.schema(), rows.fuse(), Vec::new(), 0);
+        while count < MIN_STATES_FOR_ARRAYS
+            && let Some(batch) = rest.try_next().await?
+        {
+            count += batch.num_rows();
+            first.push(Ok(batch));
+        }
+        rows = Box::pin(RecordBatchStreamAdapter::new(schema, stream::iter(first).chain(rest)));
+        if count >= MIN_STATES_FOR_ARRAYS {
+            let merged = match merge_in_arrays(aggregate, rows, &context, &time).await? {
+                Merged::Unfinished(states) => merge_by_integers(aggregate, states, &context, &time).await?,
+                whole => whole,
+            };
+            rows = match merged {
+                Merged::Whole(groups, memory) => return Ok(stream_of(groups, memory).boxed()),
+                Merged::Unfinished(states) => states,
+            };
+        }
     }
+    SpillingAggregate::run(plan, rows.boxed(), context, spills, time)
 }
 
 /// Splits an aggregate into a fused partial step and an ordinary final step. A partial step may emit its groups at any
@@ -225,8 +256,16 @@ impl FusedExec {
 
     fn running(&self, context: &TaskContext) -> &Option<(RunningChain, FusedOutput)> {
         // Translate the operators again, since dividing the plan into stages may have put an exchange between them.
-        let start = || Fusion::of(&self.operators).map(|Fusion { chain, output }| (chain.start(context), output));
-        self.running.get_or_init(start)
+        self.running.get_or_init(|| {
+            let Fusion { chain, output } = Fusion::of(&self.operators)?;
+            let grouping = if let FusedOutput::Groups(grouping) = &output { Some(&**grouping) } else { None };
+            let spec = chain.scan().spec();
+            let is_forced =
+                context.session_config().get_extension::<Reuse>().is_some_and(|mode| *mode == Reuse::Always);
+            let uses = || grouping?.column_uses(spec.columns.len());
+            let arranger = if spec.is_lookup() { None } else { Arranger::new(&chain, uses, is_forced, context) };
+            Some((chain.start(context).arranged_by(arranger), output))
+        })
     }
 
     fn aggregate(
@@ -268,9 +307,10 @@ impl ExecutionPlan for FusedExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        if as_merge(&self.operators).is_some() {
+        if as_last_step(&self.operators).is_some() {
             let metrics = BaselineMetrics::new(&self.metrics, partition);
-            let batches = run_merge(self.operators.clone(), partition, context, metrics.elapsed_compute().clone());
+            let (spills, time) = (SpillMetrics::new(&self.metrics, partition), metrics.elapsed_compute().clone());
+            let batches = run_last_step(self.operators.clone(), partition, context, spills, time);
             let batches = batches.try_flatten_stream().map_ok(move |batch| batch.record_output(&metrics));
             return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
         }

@@ -8,6 +8,7 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use silt_part::prefetch_at;
 
 use super::formula::retain;
+use super::mask::SelectionMask;
 
 /// An array of this many totals stays in the processor's second cache.
 const CACHED_BUCKETS: usize = 1 << 17;
@@ -90,10 +91,9 @@ impl Occupancy {
             }
             Self::Bits(words) => {
                 assert_eq!(lanes, 1, "only a small array has lanes, and it keeps counts");
-                let buckets = words.len() * 64;
-                let bits = BooleanBuffer::new(words.into(), 0, buckets);
-                let mut occupied = Vec::with_capacity(bits.count_set_bits());
-                occupied.extend(bits.set_indices_u32());
+                let (buckets, mut occupied) = (words.len() * 64, Vec::new());
+                SelectionMask::new(buckets, Some(&BooleanBuffer::new(words.into(), 0, buckets)))
+                    .take_rows(buckets, &mut occupied);
                 (occupied, Vec::new())
             }
         }

@@ -65,6 +65,13 @@ impl PartialStates {
         }
     }
 
+    /// For each row, an integer that is ordered as its value in a column is, if those can be had without making the column. Then no value is null.
+    pub fn ordered_totals(&self, column: usize) -> Option<impl Iterator<Item = i64>> {
+        let StateRows::Array(array, _) = &self.rows else { return None };
+        let totals = array.ordered_totals(column)?;
+        Some(array.occupied().iter().map(|&bucket| totals[bucket as usize]))
+    }
+
     pub fn take(&self, rows: Vec<u32>) -> Result<RecordBatch> {
         match &self.rows {
             StateRows::Batch(batch) => Ok(take_record_batch(batch, &UInt32Array::from(rows))?),

@@ -1,8 +1,9 @@
-//! An operator that stands above each of DataFusion's joins and does six things.
+//! An operator that stands above each of DataFusion's joins and does seven things.
 //!
 //! - It yields now and then. A query can be cancelled, and its thread given to another, only when it yields. Scans
 //!   yield between blocks, but a join can make hours of work out of one block, and DataFusion yields only once in 128
 //!   batches of a leaf. A join that finds no rows is interrupted through its [`condition`].
+//! - It runs a hash join within the query's memory, by [`spilling`] its sides if it must.
 //! - It prunes the lists of [`string_buffers`], which would otherwise multiply from one join to the next.
 //! - It merges the [`small_batches`] of a cross join.
 //! - If the join carries arrays, it asks for short batches. A join copies an array once for each row that it matches.
@@ -14,7 +15,7 @@
 
 mod condition;
 mod small_batches;
-mod string_buffers;
+mod spilling;
 mod wide_rows;
 
 use std::fmt;
@@ -29,6 +30,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::metrics::MetricsSet;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use datafusion::prelude::SessionConfig;
@@ -37,9 +39,12 @@ use silt_sql::batch_rows::{MAX_BATCH_ROWS, shortened};
 use silt_sql::plan_walk::Walk;
 
 pub(crate) use self::condition::JoinCondition;
-pub use self::string_buffers::compact_strings;
+pub use self::spilling::BUILD_SIDE;
+use self::spilling::SpillingJoin;
 use self::wide_rows::{WidestRow, is_copied};
 use crate::leaf::ScanExec;
+use crate::string_buffers;
+pub use crate::string_buffers::compact_strings;
 use crate::yielding::{TIME_SLICE, yield_periodically};
 
 /// The rows in a batch of a join that carries arrays, records or the results of `string_agg`.
@@ -80,6 +85,7 @@ pub struct JoinOutputExec {
     input: Arc<dyn ExecutionPlan>,
     /// All partitions of a join share its left side.
     widest: Arc<WidestRow>,
+    spilling: SpillingJoin,
 }
 
 /// What the inputs of a join with a [`copied_side`] find in their context.
@@ -91,7 +97,11 @@ struct CopyingJoin {
 
 impl JoinOutputExec {
     pub fn over(input: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self { input: condition::make_interruptible(input)?, widest: Arc::default() }))
+        Ok(Arc::new(Self {
+            input: condition::make_interruptible(input)?,
+            widest: Arc::default(),
+            spilling: SpillingJoin::default(),
+        }))
     }
 
     /// Measures or cuts the batches, if this is an input of a join that copies wide rows.
@@ -123,7 +133,7 @@ impl ExecutionPlan for JoinOutputExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self { input: children.remove(0), widest: Arc::default() }))
+        Ok(Arc::new(Self { input: children.remove(0), widest: Arc::default(), spilling: SpillingJoin::default() }))
     }
 
     fn apply_expressions(
@@ -159,16 +169,24 @@ impl ExecutionPlan for JoinOutputExec {
             }
             None => context,
         };
-        let mut output = self.input.execute(partition, context)?;
-        if self.input.is::<CrossJoinExec>() {
-            output = Box::pin(RecordBatchStreamAdapter::new(self.schema(), small_batches::merge(output)));
-        }
-        let steps = condition::in_steps(&*self.input, output, TIME_SLICE);
+        let steps = if self.input.is::<HashJoinExec>() {
+            self.spilling.execute(&self.input, partition, &context)?
+        } else {
+            let mut output = self.input.execute(partition, context)?;
+            if self.input.is::<CrossJoinExec>() {
+                output = Box::pin(RecordBatchStreamAdapter::new(self.schema(), small_batches::merge(output)));
+            }
+            condition::in_steps(&*self.input, output, TIME_SLICE).boxed()
+        };
         let tidy = if is_join(&*self.input) { string_buffers::prune } else { compact_strings };
         let batches = yield_periodically(steps).filter_map(ready).map(move |batch| tidy(batch?));
         let batches = batches.map_ok(move |batch| stream::iter(shortened(batch, batch_rows))).try_flatten();
         let batches = Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches));
         Ok(if let Some(above) = above { self.fit_for_join(batches, &above) } else { batches })
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.spilling.metrics.clone_inner())
     }
 }
 

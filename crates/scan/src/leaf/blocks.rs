@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use silt_core::{ColumnId, PartId, Result};
 use silt_part::{BLOCK_ROWS, Vector};
 
-use super::condition::{Condition, ZoneMap};
+use super::condition::ZoneMap;
 use super::counters::ScanCounters;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
 use crate::reader::{BlockId, FILES_AT_ONCE, Footer, LiveMask, Part, ReadContext, TombstonePrefix};
@@ -47,9 +47,10 @@ pub struct PlannedBlock {
 }
 
 impl PlannedBlock {
-    /// Whether the block's zone maps show that every row meets the condition. A chunk has no zone maps here.
-    pub fn lies_within(&self, condition: &Condition, spec: &ScanSpec) -> bool {
-        condition.must_hold(&|column| self.zone_map(column, spec))
+    /// The block with its vectors, if they are all in memory. The caller must [count](ReadContext::count_hits) it.
+    pub(super) fn in_memory(&self, spec: &ScanSpec, context: &ReadContext) -> Option<ScanBlock> {
+        let vectors = context.vectors_in_memory(&self.id, &spec.columns)?;
+        Some(ScanBlock { id: self.id.clone(), vectors, live: self.live.clone() })
     }
 
     pub fn zone_map(&self, column: ColumnId, spec: &ScanSpec) -> Option<ZoneMap<'_>> {
@@ -65,32 +66,72 @@ pub fn rows_of(blocks: &[impl Borrow<PlannedBlock>]) -> u64 {
 /// Each partition's blocks.
 pub type BlocksByPartition = Arc<[Vec<PlannedBlock>]>;
 
+/// A slice, with all that it takes to plan its blocks.
+#[derive(Clone)]
+pub struct ResolvedSlice {
+    pub slice: PartSlice,
+    pub footer: Option<Arc<Footer>>,
+    /// A look-up by key needs none.
+    pub tombstones: Option<TombstonePrefix>,
+}
+
 /// Finds the blocks to read, with their masks, and divides them evenly among the scan's partitions.
 pub(super) async fn plan_blocks(
     spec: &ScanSpec,
     context: &ReadContext,
     counters: &ScanCounters,
 ) -> Result<BlocksByPartition> {
-    // A count of rows needs nothing from a file but its tombstones, and a look-up may do without the footer.
-    let needs_footers = !spec.columns.is_empty() && !spec.is_lookup();
+    counters.parts_pruned.add(spec.parts_pruned);
+    plan_slices(spec, context, counters, &resolve_slices(spec, context).await?, spec.partitions)
+}
+
+/// A count of rows needs nothing from a file but its tombstones, and a look-up may do without the footer.
+fn needs_footers(spec: &ScanSpec) -> bool {
+    !spec.columns.is_empty() && !spec.is_lookup()
+}
+
+/// The first half of [`plan_blocks`], which does all of the waiting and visits no block.
+pub(super) async fn resolve_slices(spec: &ScanSpec, context: &ReadContext) -> Result<Vec<ResolvedSlice>> {
+    let needs_footers = needs_footers(spec);
     let footer = async |slice: &PartSlice| {
         if needs_footers { context.footer(&slice.part).await } else { Ok(None) }
     };
-    let masked = spec.slices.iter().filter(|slice| matches!(slice.rows, SliceRows::LiveIn(_)));
-    let masked: Vec<_> = masked.map(|slice| slice.part.clone()).collect();
+    let masked = spec.slices.iter().filter_map(|slice| match &slice.rows {
+        SliceRows::LiveIn(ranges) => Some((slice.part.clone(), ranges)),
+        SliceRows::At(_) => None,
+    });
+    let (masked, ranges): (Vec<_>, Vec<_>) = masked.unzip();
+    let is_enough =
+        |index: usize, tombstones: &TombstonePrefix| tombstones.has(ranges[index].iter().flat_map(blocks_of));
     let footers = Vec::from_iter(spec.slices.iter().map(footer));
     let footers = stream::iter(footers).buffered(FILES_AT_ONCE).try_collect::<Vec<_>>();
     let (footers, masks, ()) =
-        try_join3(footers, context.catch_up(&masked, &spec.columns), fetch_newest(spec, context, &masked)).await?;
+        try_join3(footers, context.catch_up(&masked, &is_enough, &spec.columns), fetch_newest(spec, context, &masked))
+            .await?;
 
-    let mut planned = Vec::new();
     let mut masks = masks.into_iter();
     assert_eq!(masks.len(), masked.len(), "tombstones are matched to their slices by position");
-    counters.parts_pruned.add(spec.parts_pruned);
-    for (slice, footer) in spec.slices.iter().zip(footers) {
+    let resolve = |(slice, footer): (&PartSlice, _)| {
+        let tombstones = matches!(slice.rows, SliceRows::LiveIn(_)).then(|| masks.next()).flatten();
+        ResolvedSlice { slice: slice.clone(), footer, tombstones }
+    };
+    Ok(spec.slices.iter().zip(footers).map(resolve).collect())
+}
+
+/// The second half, for any slices of the scan's table. Only the first `busy` partitions get blocks.
+pub(super) fn plan_slices(
+    spec: &ScanSpec,
+    context: &ReadContext,
+    counters: &ScanCounters,
+    slices: &[ResolvedSlice],
+    busy: usize,
+) -> Result<BlocksByPartition> {
+    let needs_footers = needs_footers(spec);
+    let mut planned = Vec::new();
+    for ResolvedSlice { slice, footer, tombstones } in slices {
         let candidates = match &slice.rows {
             SliceRows::LiveIn(ranges) => {
-                live_blocks(slice, ranges, &masks.next().expect("each masked slice has its tombstones"))?
+                live_blocks(slice, ranges, tombstones.as_ref().expect("each masked slice has its tombstones"))?
             }
             SliceRows::At(positions) => picked_blocks(slice, positions),
         };
@@ -114,11 +155,8 @@ pub(super) async fn plan_blocks(
             counters.parts_pruned.add(1);
         }
     }
-    Ok(divide(
-        planned,
-        spec.partitions,
-        BLOCKS_IN_HAND_FACTOR * context.read_ahead_reservation().budget().limit_bytes(),
-    ))
+    let max_bytes = BLOCKS_IN_HAND_FACTOR * context.read_ahead_reservation().budget().limit_bytes();
+    Ok(divide(planned, spec.partitions, busy, max_bytes))
 }
 
 /// Prefetches each tablet's last chunk, in case it has grown by more than could come with the tombstones. Doing that while
@@ -162,8 +200,11 @@ fn live_blocks(slice: &PartSlice, ranges: &[Range<u32>], tombstones: &TombstoneP
         }
         Ok(BlockLiveness { block, live, live_rows, dead: inside.len() - live_rows as usize })
     };
-    let blocks = |range: &Range<u32>| range.start / BLOCK_ROWS..range.end.div_ceil(BLOCK_ROWS);
-    ranges.iter().flat_map(|range| blocks(range).map(move |block| candidate(range, block))).collect()
+    ranges.iter().flat_map(|range| blocks_of(range).map(move |block| candidate(range, block))).collect()
+}
+
+fn blocks_of(rows: &Range<u32>) -> Range<u32> {
+    rows.start / BLOCK_ROWS..rows.end.div_ceil(BLOCK_ROWS)
 }
 
 /// The blocks that hold `positions`, each with a mask of only those rows. The key index has said that they are live.
@@ -179,7 +220,7 @@ fn picked_blocks(slice: &PartSlice, positions: &[u32]) -> Vec<BlockLiveness> {
 }
 
 /// Returns `None` for a column that the file lacks. Pruning of parts has already tested its backfill value.
-fn zone_map<'a>(spec: &ScanSpec, footer: &'a Footer, block: u32, id: ColumnId) -> Option<ZoneMap<'a>> {
+pub(crate) fn zone_map<'a>(spec: &ScanSpec, footer: &'a Footer, block: u32, id: ColumnId) -> Option<ZoneMap<'a>> {
     let column = spec.columns.iter().find(|column| column.id == id)?;
     Some(ZoneMap::of_block(column, footer.layout.column_type(id)?, footer.layout.bounds(block, id)?))
 }
@@ -190,11 +231,11 @@ fn guess_size(spec: &ScanSpec, id: &BlockId) -> u64 {
 
 /// Gives each partition about the same number of rows. Adjacent blocks stay together, so that their reads can be
 /// coalesced. A partition holds its block whatever the budget says, so some get none if a block each would pass `max_bytes`.
-fn divide(planned: Vec<PlannedBlock>, partitions: usize, max_bytes: u64) -> BlocksByPartition {
+fn divide(planned: Vec<PlannedBlock>, partitions: usize, busy: usize, max_bytes: u64) -> BlocksByPartition {
     let total = rows_of(&planned);
     let mut by_partition = vec![Vec::new(); partitions];
     let largest_bytes = planned.iter().map(|block| block.size_bytes).fold(1, u64::max);
-    let busy = (max_bytes / largest_bytes).max(1).min(partitions as u64);
+    let busy = (max_bytes / largest_bytes).min(busy.min(partitions) as u64).max(1);
     let mut rows_before = 0;
     for block in planned {
         let rows = u64::from(block.id.rows);

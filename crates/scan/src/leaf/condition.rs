@@ -18,8 +18,10 @@ use silt_part::Bounds;
 
 use crate::reader::PartView;
 
-/// Past this many keys, a scan is likely to be cheaper than finding each of them.
-pub const MAX_KEYS: usize = 1024;
+/// The most keys that are looked up, in a table of any size.
+pub const MAX_KEYS: usize = 1 << 14;
+/// Finding a row by its key costs about as much as scanning this many.
+pub const SCANS_PER_LOOK_UP: u64 = 1 << 10;
 /// The function that the planner puts around a plain `NUMERIC` to compare it.
 const NUMERIC_KEY: &str = "numeric_key";
 
@@ -98,6 +100,7 @@ impl Condition {
                 let equals = list.list.iter().map(|item| Self::compare(&list.expr, Operator::Eq, item, schema));
                 equals.collect::<Option<_>>().map(Self::Any)
             }
+            Expr::Literal(ScalarValue::Boolean(Some(false)), _) => Some(Self::Any(Vec::new())),
             Expr::IsNull(inner) => Some(Self::IsNull(column_of(inner, schema)?.id)),
             Expr::IsNotNull(inner) => Some(Self::Within(column_of(inner, schema)?.id, Unbounded, Unbounded)),
             _ => None,

@@ -2,13 +2,13 @@
 //!
 //! Each partition and each node has a fixed cost that dwarfs a small query, so their number is chosen from the rows to
 //! be scanned, and from what the plan does with each. Estimating also lists the parts of all the query's tables concurrently, and physical planning reuses
-//! those lists. No answer depends on an estimate.
+//! those lists. Only live rows count, so updates change no plan. No answer depends on an estimate.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Sort, TableScan};
 use datafusion::prelude::SessionConfig;
 use futures::future::try_join_all;
 use silt_core::Result;
@@ -27,6 +27,8 @@ const SUMMED_PARTITION_ROWS: u64 = 1 << 21;
 /// A partition should have this many rows for each group. It passes all its groups on, and merging one costs about as
 /// much as summing a tenth of this many rows.
 const ROWS_PER_GROUP: u64 = 512;
+/// If only the top groups are wanted, a partition passes few of them on, and a group costs it little more than a row.
+const GROUPS_PER_RANKED_ROW: u64 = 2;
 const MAX_PARTITION_ROWS: u64 = 1 << 23;
 const FEW_GROUPS: u64 = 1 << 14;
 /// Up to this many groups are kept in an array, if their keys allow.
@@ -54,6 +56,8 @@ pub struct Estimate {
     is_complete: bool,
     /// Whether some aggregate is sure to use hash tables, however few its groups.
     is_hashed: bool,
+    /// Whether only the top groups of an aggregate are wanted, and all the rows in the scan's window are added to it.
+    ranks_every_row: bool,
     /// The rows of the scan that leads to the most work, and the cost of each, where a plain sum costs one.
     costliest_rows: u64,
     row_cost: u64,
@@ -64,7 +68,7 @@ impl Estimate {
     pub async fn of(plan: &LogicalPlan, prunes_blocks: bool) -> Result<Self> {
         let mut scans = Vec::new();
         let mut aggregates = Vec::new();
-        let mut is_complete = true;
+        let (mut is_complete, mut is_ranked) = (true, false);
         let (mut joins, mut windows, mut nodes) = (0_u64, 0, 0_u64);
         let visited = plan.apply(|node| {
             joins += u64::from(matches!(node, LogicalPlan::Join(_)));
@@ -78,6 +82,7 @@ impl Estimate {
                     }
                 }
                 LogicalPlan::Aggregate(aggregate) => aggregates.push(aggregate),
+                LogicalPlan::Sort(sort) => is_ranked |= ranks_groups(sort),
                 LogicalPlan::Join(join) if join.on.is_empty() => is_complete = false,
                 LogicalPlan::RecursiveQuery(_) | LogicalPlan::Unnest(_) => is_complete = false,
                 _ => {}
@@ -93,10 +98,10 @@ impl Estimate {
         for ((table, scan), spec) in scans.iter().zip(&specs).filter(|((_, scan), _)| scan.fetch.is_none()) {
             table.record_heat(spec, scan.projection.as_ref());
         }
-        let rows = specs.iter().map(|scan| scan.rows_visited()).sum();
+        let rows = specs.iter().map(|scan| scan.live_rows()).sum();
         let tables = || scans.iter().map(|scan| &*scan.0);
         let is_long = |name: &str| {
-            tables().zip(&specs).any(|(table, spec)| spec.rows_visited() >= LONG_VALUES && table.has_long_values(name))
+            tables().zip(&specs).any(|(table, spec)| spec.live_rows() >= LONG_VALUES && table.has_long_values(name))
         };
         let groups = aggregates.iter().map(|aggregate| groups_of(aggregate, tables(), is_long)).max().unwrap_or(0);
         let is_hashed = aggregates.iter().any(|aggregate| is_hashed(aggregate, is_long));
@@ -107,29 +112,43 @@ impl Estimate {
         let work = scans.iter().zip(&specs).map(|((table, scan), spec)| {
             let long_columns = scan.projected_schema.fields().iter().filter(|it| table.has_long_values(it.name()));
             let cost = plan_cost + long_columns.take(2).count() as u64 * LONG_VALUE_COST;
-            let rows = spec.rows_visited();
+            let rows = spec.live_rows();
             (rows + table.expected_rows().unwrap_or(rows).min(rows) * cost, rows)
         });
         let (work, costliest_rows) = work.max().unwrap_or_default();
         let row_cost = (work / costliest_rows.max(1)).max(1);
-        Ok(Self { scans: specs, groups: groups.min(rows), is_complete, is_hashed, costliest_rows, row_cost })
+        let ranks_every_row = is_ranked && scans.iter().all(|(table, scan)| has_only_a_window(table, scan));
+        let groups = groups.min(rows);
+        Ok(Self { scans: specs, groups, is_complete, is_hashed, ranks_every_row, costliest_rows, row_cost })
     }
 
-    /// How many rows justify one more partition.
+    /// How many rows justify one more partition on a worker.
     pub fn partition_rows(&self) -> u64 {
-        let plain = self.plain_partition_rows();
+        self.costly_partition_rows(self.plain_partition_rows(true))
+    }
+
+    fn costly_partition_rows(&self, plain: u64) -> u64 {
         (plain.max(SUMMED_PARTITION_ROWS) / self.row_cost).clamp(MIN_PARTITION_ROWS, plain)
     }
 
-    /// The same, if they had no [cost](Self::row_cost) beyond the usual.
-    fn plain_partition_rows(&self) -> u64 {
+    /// The same, if they had no [cost](Self::row_cost) beyond the usual. Only workers pick out their top groups.
+    fn plain_partition_rows(&self, is_spread: bool) -> u64 {
+        let is_ranked = is_spread && self.ranks_every_row && !self.is_summed();
         match &self.scans[..] {
-            [scan] if self.sums_into((scan.rows_visited() / 2).min(ARRAY_GROUPS)) => {
+            [scan] if is_ranked && self.sums_into((scan.live_rows() / 2).min(ARRAY_GROUPS)) => {
+                (self.groups / GROUPS_PER_RANKED_ROW).max(PARTITION_ROWS)
+            }
+            [scan] if self.sums_into((scan.live_rows() / 2).min(ARRAY_GROUPS)) => {
                 (self.groups * ROWS_PER_GROUP).clamp(SUMMED_PARTITION_ROWS, MAX_PARTITION_ROWS)
             }
             _ if self.is_summed() => SUMMED_PARTITION_ROWS,
             _ => PARTITION_ROWS,
         }
+    }
+
+    /// Whether it may read enough rows for their groups to outgrow its memory, whatever [`Self::groups`] says.
+    pub fn may_be_large(&self) -> bool {
+        !self.is_complete || self.scans.iter().map(|scan| scan.live_rows()).sum::<u64>() > MIN_PARTITION_ROWS
     }
 
     /// Whether the query aggregates at most one big table into a few groups.
@@ -144,11 +163,12 @@ impl Estimate {
 
     /// Sizes the plan for running on this many nodes, in a session with this configuration.
     pub fn parallelism(&self, config: &SessionConfig, nodes: usize) -> Parallelism {
-        let rows: u64 = self.scans.iter().map(|scan| scan.rows_visited()).sum();
+        let rows: u64 = self.scans.iter().map(|scan| scan.live_rows()).sum();
         let mut chosen = Parallelism::of(config);
         if self.is_complete {
-            let for_all_rows = (rows / nodes as u64).div_ceil(self.plain_partition_rows());
-            let for_costliest = (self.costliest_rows / nodes as u64).div_ceil(self.partition_rows());
+            let plain = self.plain_partition_rows(nodes > 1);
+            let for_all_rows = (rows / nodes as u64).div_ceil(plain);
+            let for_costliest = (self.costliest_rows / nodes as u64).div_ceil(self.costly_partition_rows(plain));
             let worth_having = for_all_rows.max(for_costliest) as usize;
             chosen.partitions = worth_having.clamp(1, chosen.partitions);
             // Scans divide their own rows evenly.
@@ -166,6 +186,21 @@ impl Estimate {
         }
         chosen
     }
+}
+
+/// Whether it keeps the groups of an aggregate that are highest in one of its results.
+fn ranks_groups(sort: &Sort) -> bool {
+    let input = if let LogicalPlan::Projection(projection) = &*sort.input { &projection.input } else { &sort.input };
+    let descends = sort.expr.first().is_some_and(|first| !first.asc);
+    sort.fetch.is_some() && descends && matches!(**input, LogicalPlan::Aggregate(_))
+}
+
+/// Whether the scan has no filter but on its table's sort key. Of any other, nothing tells how many rows will pass.
+fn has_only_a_window(table: &SiltTable, scan: &TableScan) -> bool {
+    let schema = table.stored_schema();
+    let sort_column = schema.order_by.first().and_then(|&id| schema.column(id));
+    let mut filtered = scan.filters.iter().flat_map(Expr::column_refs);
+    filtered.all(|column| sort_column.is_some_and(|sort_column| sort_column.name == column.name))
 }
 
 /// Whether a table that is not stored says that it has too few rows to be worth a partition.

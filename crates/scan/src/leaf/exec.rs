@@ -22,11 +22,12 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use silt_core::{Class, Column, Error, NodeName, Result};
 use silt_host::Flight;
+use silt_host::memory::MemoryAccount;
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 use silt_sql::scratch::note_batch;
 
-use super::blocks::{self, BlocksByPartition, PlannedBlock, ScanBlock};
+use super::blocks::{self, BlocksByPartition, PlannedBlock, ResolvedSlice, ScanBlock};
 use super::counters::ScanCounters;
 use super::read_ahead;
 use super::spec::{PartSlice, ScanSpec};
@@ -47,6 +48,7 @@ pub struct ScanExec {
     assigned_to: Option<NodeName>,
     /// Whether a plan may rely on how many rows its table has.
     has_exact_count: bool,
+    priority: ReadPriority,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
     shared: OnceLock<SharedScan>,
@@ -73,6 +75,7 @@ impl ScanExec {
         Self {
             reader,
             has_exact_count: assigned_to.is_none() && spec.condition.is_always_met(),
+            priority: if spec.is_lookup() { ReadPriority::Lookup } else { ReadPriority::Query },
             spec,
             assigned_to,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
@@ -86,6 +89,11 @@ impl ScanExec {
     #[must_use]
     pub fn executed_once(self) -> Self {
         Self { shares: Some(Arc::default()), ..self }
+    }
+
+    #[must_use]
+    pub(crate) fn with_priority(self, priority: ReadPriority) -> Self {
+        Self { priority, ..self }
     }
 
     pub fn spec(&self) -> &Arc<ScanSpec> {
@@ -127,16 +135,40 @@ impl ScanExec {
 
     /// As [`Self::blocks`], for an operator to which it does not matter which partition has a block.
     pub fn any_blocks(&self, partition: usize) -> BlockStream {
-        let Some(shares) = self.shares.clone().filter(|_| !self.spec.is_lookup()) else {
-            return self.blocks(partition);
-        };
+        let read = self.sharing_reader(partition);
+        self.plan_blocks().map_ok(read).try_flatten_stream().boxed()
+    }
+
+    /// The same for blocks that the caller has planned. All partitions must be given the same ones.
+    pub(crate) fn any_of(&self, planned: BlocksByPartition, partition: usize) -> BlockStream {
+        self.sharing_reader(partition)(planned)
+    }
+
+    fn sharing_reader(&self, partition: usize) -> impl FnOnce(BlocksByPartition) -> BlockStream + use<> {
+        let shares = self.shares.clone().filter(|_| !self.spec.is_lookup());
         let (spec, context) = (self.spec.clone(), self.shared.get_or_init(|| self.start()).context.clone());
         let watched = self.watcher();
-        let read = move |planned: BlocksByPartition| {
+        move |planned| {
+            let Some(shares) = shares else {
+                return watched(read_ahead::read(spec, context, planned[partition].clone()));
+            };
             let shares = shares.get_or_init(|| Arc::new(Shares::new(planned.iter().map(Vec::len)))).clone();
             watched(stealing::read(spec, context, planned, shares, partition))
-        };
-        self.plan_blocks().map_ok(read).try_flatten_stream().boxed()
+        }
+    }
+
+    /// Fetches the footers and tombstones of its slices, for an operator that may not need to plan all their blocks.
+    pub(crate) async fn resolve_slices(&self) -> Result<Vec<ResolvedSlice>> {
+        let SharedScan { context, counters, .. } = self.shared.get_or_init(|| self.start());
+        counters.parts_pruned.add(self.spec.parts_pruned);
+        blocks::resolve_slices(&self.spec, context).await.inspect_err(|_| self.reader.forget(self.spec.table))
+    }
+
+    /// Divides the blocks of these slices among its first `busy` partitions, but for those that its condition rules out.
+    pub(crate) fn plan_slices(&self, slices: &[ResolvedSlice], busy: usize) -> Result<BlocksByPartition> {
+        let SharedScan { context, counters, .. } = self.shared.get_or_init(|| self.start());
+        let planned = blocks::plan_slices(&self.spec, context, counters, slices, busy);
+        planned.inspect_err(|_| self.reader.forget(self.spec.table))
     }
 
     /// Decides which blocks each partition has to read. It is the first half of [`Self::blocks`], for an operator that
@@ -198,8 +230,11 @@ impl ScanExec {
         let reader = self.reader.clone();
         move |blocks| {
             let record = move |block: Result<ScanBlock>| {
-                match block {
-                    Ok(_) => counters.blocks_read.add(1),
+                match &block {
+                    Ok(block) => {
+                        counters.blocks_read.add(1);
+                        MemoryAccount::note_read(block.vectors.iter().map(|vector| vector.size_bytes() as u64).sum());
+                    }
                     Err(_) => reader.forget(table),
                 }
                 block
@@ -211,11 +246,13 @@ impl ScanExec {
     fn start(&self) -> SharedScan {
         let spec = self.spec.clone();
         let counters = ScanCounters::register(&self.metrics);
-        let priority = if spec.is_lookup() { ReadPriority::Lookup } else { ReadPriority::Query };
-        let context = self.reader.read_context(spec.at, counters.reads.clone()).with_priority(priority);
+        let context = self.reader.read_context(spec.at, counters.reads.clone()).with_priority(self.priority);
         context.touch(spec.slices.iter().map(|slice| &*slice.part));
         if !spec.is_lookup() {
             self.reader.usage().record(spec.table, spec.columns.iter().map(|column| column.id));
+            if !spec.is_of_big_table() {
+                self.reader.expect_reread(spec.table, spec.slices.iter().map(|slice| &slice.part), &spec.columns);
+            }
         }
         let planning = {
             let context = context.clone();

@@ -98,7 +98,9 @@ impl OneRowPlan {
         // If these fix every column of the key, then they fix nothing else. Equal keys of a plain `NUMERIC` may differ in their bytes.
         let may_be_key = equalities.len() == table.schema.key.len()
             && equalities.iter().all(|(column, _)| column.ty != ColumnType::AnyNumeric);
-        (may_be_key && outputs.iter().all_unique()).then(|| {
+        // The scan has the error for a held column.
+        let reads_held = outputs.iter().any(|&index| table.schema.is_held(table.schema.columns[index].id));
+        (may_be_key && !reads_held && outputs.iter().all_unique()).then(|| {
             let columns = outputs.into_iter().map(column).collect();
             Arc::new(Self { table: table.id, equalities, columns, schema: plan.schema().inner().clone() })
         })

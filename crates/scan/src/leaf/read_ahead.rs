@@ -102,7 +102,10 @@ impl BatchesAhead {
             self.batches.push_back(batch);
         }
         Some(match self.batches.pop_front()? {
-            PendingBatch::Cached(blocks) => self.load(blocks),
+            PendingBatch::Cached(blocks) => match self.take_from_memory(&blocks) {
+                Some(found) => ready(Ok(found)).boxed(),
+                None => self.load(blocks),
+            },
             PendingBatch::Loading(load, reservation) => {
                 self.consuming = Some(reservation);
                 load
@@ -135,11 +138,19 @@ impl BatchesAhead {
         Some(PendingBatch::Loading(self.load(blocks), reservation))
     }
 
+    /// Returns `None` if some vector has left memory since its batch entered the window.
+    fn take_from_memory(&self, batch: &[PlannedBlock]) -> Option<Vec<ScanBlock>> {
+        let found = batch.iter().map(|block| block.in_memory(&self.spec, &self.context)).collect::<Option<_>>()?;
+        batch.iter().for_each(|block| self.context.count_hits(&block.id, &self.spec.columns));
+        Some(found)
+    }
+
     fn load(&self, batch: Vec<PlannedBlock>) -> PendingBlocks {
         let spec = self.spec.clone();
         let context = self.context.clone();
         let load = async move {
             let (ids, masks): (Vec<_>, Vec<_>) = batch.into_iter().map(|block| (block.id, block.live)).unzip();
+            context.fetch_widely(spec.table, &ids, &spec.columns).await?;
             let vectors = context.vectors(&ids, &spec.columns).await?;
             assert_eq!(vectors.len(), ids.len(), "a block without vectors would be skipped silently");
             Ok(itertools::izip!(ids, vectors, masks)

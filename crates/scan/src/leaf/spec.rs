@@ -13,14 +13,14 @@ use super::condition::Condition;
 use super::key_filter::KeyFilter;
 use crate::reader::Part;
 
-/// A table of up to this many rows is read whole by each node that needs it. A bigger one is spread over the nodes.
+/// A table of up to this many live rows is read whole by each node that needs it. A bigger one is spread over the nodes.
 pub const SMALL_TABLE_ROWS: u64 = 1 << 21;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanSpec {
     pub table: TableId,
     pub table_name: String,
-    /// The rows in all of the table's parts, dead or alive, pruned or not. Zero for a look-up by key.
+    /// The table's live rows, pruned or not, so that no update changes its plans. Zero for a look-up by key.
     pub table_rows: u64,
     /// The highest value of the sort key, if the filters bound that from below. Only the coordinator knows it.
     #[serde(skip)]

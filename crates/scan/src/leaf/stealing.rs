@@ -68,10 +68,7 @@ pub(super) fn read(
     let steps = std::iter::from_fn(move || {
         // A partition is given no blocks if there is no memory for it to work on one.
         let own = Some(&planned[partition]).filter(|own| !own.is_empty())?;
-        let in_memory = |block: &PlannedBlock| {
-            let vectors = context.vectors_in_memory(&block.id, &spec.columns)?;
-            Some((ScanBlock { id: block.id.clone(), vectors, live: block.live.clone() }, block.size_bytes))
-        };
+        let in_memory = |block: &PlannedBlock| Some((block.in_memory(&spec, &context)?, block.size_bytes));
         let (block, size_bytes) = match shares.take_next(partition) {
             Some(place) if let Some(block) = in_memory(&own[place]) => block,
             Some(place) => {

@@ -3,11 +3,12 @@
 use std::any::Any;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::ScalarValue;
+use datafusion::common::{ScalarValue, internal_datafusion_err};
 use datafusion::error::Result as DataFusionResult;
 use datafusion::logical_expr::{Expr, Operator, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
@@ -15,11 +16,11 @@ use futures::future::BoxFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{ColumnStats, SortKeyRange, Table};
-use silt_core::{Class, Column, ColumnType, Result, TableId, Value};
+use silt_core::{Class, Column, ColumnType, Result, Schema, TableId, Value};
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 
-use super::condition::{Condition, MAX_KEYS, ZoneMap};
+use super::condition::{Condition, MAX_KEYS, SCANS_PER_LOOK_UP, ZoneMap};
 use super::edges;
 use super::exec::{ScanExec, arrow_schema_of};
 use super::key_filter::KeyFilter;
@@ -29,6 +30,9 @@ use crate::reader::{LocatedKeys, ReadCounters, ReadSnapshot, TableReader};
 
 /// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
 const MIN_PARTITION_ROWS: u64 = 1 << 17;
+
+/// This many keys are looked up without a thought for the size of their table.
+const FEW_KEYS: usize = 1024;
 
 const LONG_VALUE_BYTES: usize = 16;
 /// The bounds of this many files tell whether a column's values are long.
@@ -47,32 +51,30 @@ pub struct SiltTable {
     expected_rows: Option<u64>,
     /// The values of primary key columns that a join can match. It is used only if it makes the scan a look-up.
     listed_keys: Option<Arc<Condition>>,
+    /// Whether it may read [held](silt_core::marks) columns.
+    reads_held: bool,
 }
 
 impl SiltTable {
     /// The table as of `snapshot`, which stays pinned for as long as the provider lives.
     pub fn provider(reader: &TableReader, snapshot: &ReadSnapshot, table: TableId) -> Result<Arc<dyn TableProvider>> {
         let table = snapshot.table(table)?;
-        Ok(Self::showing(table.schema.visible_columns(), table, reader, snapshot))
+        Ok(Arc::new(Self::showing(table.schema.visible_columns(), table, reader, snapshot)))
     }
 
-    /// The same with its hidden key as a last column, if it has one. A statement that changes rows needs that.
+    /// The same with its hidden columns. A statement that changes rows needs a hidden key, and only a source `reads_held`.
     pub fn provider_with_key(
         reader: &TableReader,
         snapshot: &ReadSnapshot,
         table: TableId,
+        reads_held: bool,
     ) -> Result<Arc<dyn TableProvider>> {
         let table = snapshot.table(table)?;
-        Ok(Self::showing(&table.schema.columns, table, reader, snapshot))
+        Ok(Arc::new(Self { reads_held, ..Self::showing(&table.schema.columns, table, reader, snapshot) }))
     }
 
-    fn showing(
-        columns: &[Column],
-        table: &Arc<Table>,
-        reader: &TableReader,
-        snapshot: &ReadSnapshot,
-    ) -> Arc<dyn TableProvider> {
-        Arc::new(Self {
+    fn showing(columns: &[Column], table: &Arc<Table>, reader: &TableReader, snapshot: &ReadSnapshot) -> Self {
+        Self {
             reader: reader.clone(),
             snapshot: snapshot.clone(),
             schema: arrow_schema_of(columns),
@@ -81,7 +83,13 @@ impl SiltTable {
             key_filters: Vec::new(),
             expected_rows: None,
             listed_keys: None,
-        })
+            reads_held: false,
+        }
+    }
+
+    /// Whatever reads these columns of the table, or answers in their place, must ask first.
+    pub fn check_not_held(&self, columns: &[Column]) -> Result<()> {
+        columns.iter().filter(|_| !self.reads_held).try_for_each(|column| self.table.check_not_held(column))
     }
 
     /// The columns that it shows.
@@ -90,8 +98,8 @@ impl SiltTable {
     }
 
     /// The same table, with the runtime filters and the row estimate that join planning found for one scan of it.
-    pub fn narrowed(&self, key_filters: Vec<(String, Arc<KeyFilter>)>, expected_rows: u64) -> Self {
-        Self { key_filters, expected_rows: Some(expected_rows), ..self.clone() }
+    pub fn narrowed(&self, key_filters: Vec<(String, Arc<KeyFilter>)>, expected_rows: Option<u64>) -> Self {
+        Self { key_filters, expected_rows, ..self.clone() }
     }
 
     pub fn expected_rows(&self) -> Option<u64> {
@@ -159,6 +167,10 @@ impl SiltTable {
         &self.snapshot
     }
 
+    pub(super) fn stored_schema(&self) -> &Schema {
+        &self.table.schema
+    }
+
     pub fn id(&self) -> TableId {
         self.table.id
     }
@@ -169,13 +181,26 @@ impl SiltTable {
         let schema = &self.table.schema;
         let own = Condition::from_filters(filters, schema);
         let listed = self.listed_keys.as_deref().map(|listed| Condition::All(vec![own.clone(), listed.clone()]));
-        let condition = listed.filter(|listed| listed.keys(schema).is_some()).unwrap_or(own);
-        if let Some(known) = self.pruned.lock().iter().find(|spec| spec.condition == condition) {
-            return Ok(known.clone());
+        let condition = listed.filter(|listed| self.keys_to_look_up(listed).is_some()).unwrap_or(own);
+        let find = |condition: &Condition| self.pruned.lock().iter().find(|spec| spec.condition == *condition).cloned();
+        let bounds = self.key_bounds(true).collect_vec();
+        let condition = match find(&condition) {
+            Some(known) if bounds.is_empty() || known.is_lookup() => return Ok(known),
+            _ if bounds.is_empty() => condition,
+            _ => Condition::All([condition].into_iter().chain(bounds).collect()),
+        };
+        if let Some(known) = find(&condition) {
+            return Ok(known);
         }
         let spec = Arc::new(self.spec(condition).await?);
         self.pruned.lock().push(spec.clone());
         Ok(spec)
+    }
+
+    /// The ranges of its key filters: either those that are likely to rule out whole parts, or the others.
+    fn key_bounds(&self, are_ordered: bool) -> impl Iterator<Item = Condition> {
+        let filters = self.key_filters.iter().filter(move |(name, _)| self.is_ordered_by(name) == are_ordered);
+        filters.filter_map(|(name, keys)| self.table.schema.column_named(name).map(|it| keys.bounds(it.id, it.ty)))
     }
 
     /// As [`Self::prune`], but it also prunes blocks at the scan's [`edges`]. Later calls of either give the same spec.
@@ -204,17 +229,34 @@ impl SiltTable {
     /// same multiples of `step` count as one.
     pub fn most_values(&self, name: &str, step: u64) -> Option<u64> {
         let column = self.table.schema.column_named(name)?.id;
-        let files = || self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
-        let rows = files().map(|file| u64::from(file.rows)).sum();
+        let rows = self.live_rows_in_files();
         if step == 1 && self.table.schema.key == [column] {
             return Some(rows);
         }
-        let stats = files().filter_map(|file| file.columns.get(column));
+        self.span_of(name).map(|span| (span / step).saturating_add(1).min(rows))
+    }
+
+    /// How far the greatest value of a column of integers lies above the least, in the table's files.
+    pub fn span_of(&self, name: &str) -> Option<u64> {
+        let column = self.table.schema.column_named(name)?.id;
+        let files = self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
+        let stats = files.filter_map(|file| file.columns.get(column));
         let ints = stats.flat_map(|stats| [&stats.min, &stats.max]).filter_map(|bound| match bound {
             Value::Int(int) => Some(*int),
             _ => None,
         });
-        ints.minmax().into_option().map(|(min, max)| (max.abs_diff(min) / step).saturating_add(1).min(rows))
+        ints.minmax().into_option().map(|(min, max)| max.abs_diff(min))
+    }
+
+    /// Rows that have been rewritten count once they are folded, and their old versions then no longer do.
+    fn live_rows_in_files(&self) -> u64 {
+        let files = self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
+        files.map(|file| u64::from(file.rows - file.published_dead())).sum()
+    }
+
+    fn keys_to_look_up(&self, condition: &Condition) -> Option<Vec<Bytes>> {
+        let is_cheaper = |keys: usize| keys <= FEW_KEYS || keys as u64 * SCANS_PER_LOOK_UP <= self.live_rows_in_files();
+        condition.keys(&self.table.schema).filter(|keys| is_cheaper(keys.len()))
     }
 
     async fn spec(&self, condition: Condition) -> Result<ScanSpec> {
@@ -235,7 +277,7 @@ impl SiltTable {
             parts_pruned: 0,
             partitions: 1,
         };
-        if let Some(keys) = spec.condition.keys(schema) {
+        if let Some(keys) = self.keys_to_look_up(&spec.condition) {
             let slice = |LocatedKeys { part, rows }| PartSlice {
                 part,
                 rows: SliceRows::At(rows.iter().map(|row| row.0).collect()),
@@ -258,9 +300,8 @@ impl SiltTable {
             spec.slices
                 .extend(unpruned.filter(|part| part.live_rows() > 0).map(|part| PartSlice::whole(&Arc::new(part))));
         }
-        let (parts, rows) = view.size();
-        spec.table_rows = rows;
-        spec.parts_pruned = parts - spec.slices.len();
+        spec.table_rows = view.live_rows();
+        spec.parts_pruned = view.part_count() - spec.slices.len();
         Ok(spec)
     }
 }
@@ -291,14 +332,19 @@ impl SiltTable {
                 Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),
                 None => columns.to_vec(),
             };
+            self.check_not_held(&spec.columns).map_err(to_datafusion)?;
             spec.has_long_values = spec.columns.iter().any(|column| self.has_long_values(&column.name));
             spec.expected_rows = self.expected_rows;
             for (name, keys) in &self.key_filters {
-                let Some((index, column)) = spec.columns.iter().find_position(|it| it.name == *name) else { continue };
-                spec.condition = Condition::All(vec![spec.condition, keys.bounds(column.id, column.ty)]);
+                // The scan has been pruned by these keys, and only its filters show that it is not whole.
+                let index = spec.columns.iter().position(|it| it.name == *name);
+                let index = index.ok_or_else(|| internal_datafusion_err!("a scan has lost the key of its join"))?;
                 spec.key_filters.push((index, keys.clone()));
             }
-            let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;
+            if !self.key_filters.is_empty() {
+                spec.condition = Condition::All([spec.condition].into_iter().chain(self.key_bounds(false)).collect());
+            }
+            let worth_having = spec.live_rows().div_ceil(MIN_PARTITION_ROWS) as usize;
             let fewest = if parallelism.will_be_divided { 2 } else { 1 };
             spec.partitions = worth_having.min(parallelism.partitions).max(fewest);
             Ok(Arc::new(ScanExec::new(self.reader.clone(), Arc::new(spec), None)) as _)

@@ -18,7 +18,8 @@ use silt_delta::{Fetched, Want};
 use silt_host::stall::{note_progress, waiting_for};
 use silt_host::{Reservation, memory};
 use silt_part::Vector;
-use silt_store::Store;
+use silt_store::{DiskQueue, Store};
+use tokio::time::Instant;
 
 use super::TableReader;
 use super::entry::{CacheEntry, CacheItem, Footer, PartCacheKey};
@@ -67,7 +68,7 @@ impl BlockId {
     }
 
     /// The column in its present type. `stored` gives it as it was written, and is not called if it was added later.
-    fn present(&self, column: &Column, stored: impl FnOnce() -> Option<CacheEntry>) -> Option<Arc<Vector>> {
+    pub(super) fn present(&self, column: &Column, stored: impl FnOnce() -> Option<CacheEntry>) -> Option<Arc<Vector>> {
         let Some(written_as) = self.written_as(column.id) else {
             return Some(Arc::new(Vector::constant(column.ty.class(), column.backfill.as_datum(), self.rows as usize)));
         };
@@ -79,9 +80,7 @@ impl BlockId {
     pub fn estimated_bytes(&self, column: ColumnId) -> u64 {
         let rows = u64::from(self.rows);
         let guess = match (&self.footer, self.written_as(column), &self.part.origin) {
-            (Some(footer), ..) => {
-                footer.layout.uncompressed_bytes(self.block, column).unwrap_or(0).max(2 * self.stored_bytes(column))
-            }
+            (Some(footer), ..) => footer.resolved(self.block, column).map_or(0, |resolved| resolved.size_bytes),
             (None, Some(ty), PartOrigin::Chunk { widest_bytes, .. }) if ty.class().has_any_length() => *widest_bytes,
             (None, ..) => 0,
         };
@@ -134,7 +133,7 @@ fn decode_vectors(
             None => fetched.next().expect("there is one result for each request"),
         };
         let vector = block.footer().layout.decode(block.block, *column, bytes);
-        Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
+        Ok(CacheEntry::of_file_vector(vector.map_err(|error| error.context(block.part.id))?))
     };
     ids.iter().map(decode).collect()
 }
@@ -153,6 +152,7 @@ pub struct ReadContext {
     pub(super) reader: TableReader,
     pub(super) store: Store,
     pub(super) priority: ReadPriority,
+    pub(super) disk_queue: DiskQueue,
     pub(super) at: Lsn,
     pub(super) counters: ReadCounters,
 }
@@ -217,10 +217,14 @@ impl ReadContext {
 
     /// What [`Self::vectors`] would return for one block, if it is in memory. The caller must [count](Self::count_hits) it.
     pub fn vectors_in_memory(&self, block: &BlockId, columns: &[Column]) -> Option<Vec<Arc<Vector>>> {
+        let now = Instant::now();
         let cached = |column: &Column| {
             let key = self.key(&block.part, CacheItem::Vector { block: block.block, column: column.id }, block.rows);
             match block.part.origin {
-                PartOrigin::File { .. } => self.reader.0.cache.get(&key),
+                PartOrigin::File { .. } => {
+                    let seek = || self.reader.0.cache.get(&key).map(CacheEntry::into_vector);
+                    block.footer().resolved(block.block, column.id)?.in_memory(now, seek).map(CacheEntry::Vector)
+                }
                 PartOrigin::Chunk { .. } => self.reader.0.prefixes.peek(&key),
             }
         };
@@ -229,7 +233,9 @@ impl ReadContext {
 
     pub fn count_hits(&self, block: &BlockId, columns: &[Column]) {
         note_progress();
-        self.counters.cache_hits.add(written(std::slice::from_ref(block), columns).count());
+        let hits = columns.iter().filter(|column| block.written_as(column.id).is_some()).count();
+        self.counters.cache_hits.add(hits);
+        count_look_ups(hits, 0);
     }
 
     /// Returns a file's footer, or `None` for a chunk.
@@ -339,7 +345,7 @@ impl ReadContext {
         self.chunk_vectors(ids, &self.counters.cache_misses).await.map(drop)
     }
 
-    async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<CacheEntry>> {
+    pub(super) async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<CacheEntry>> {
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         if let Some(entries) = keys.iter().map(|key| self.reader.0.cache.get(key)).collect() {
             return Ok(entries);
@@ -361,7 +367,7 @@ impl ReadContext {
             let lenders = ids.iter().map(|(block, _)| this.lenders_of_vectors(block)).collect();
             waiting_for(|| parts, this.read_or_borrow(&absent, lenders, this.decode_from_store(ids))).await
         };
-        self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
+        self.reader.0.cache.get_or_fetch_by(self.disk_queue, &keys, fetch).await
     }
 
     /// There are none for a small file that came whole with its footer, since decoding it is quicker than any call.

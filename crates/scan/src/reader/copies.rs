@@ -1,4 +1,4 @@
-//! Small reads of a file from the *copy* that one query node keeps of it on its disk, in place of the store.
+//! Small reads of a file from the *copy* that one query node keeps of it, in place of the store.
 //!
 //! A copy has the same bytes as the object, and they pass the same checksums. So it affects only the cost: if it is
 //! missing, slow or damaged, the store is asked. [`crate::warming`] decides which files are copied.
@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use silt_core::{Extent, Result, TabletId};
+use silt_host::memory::ElasticCache;
 use silt_host::rpc::{Lane, Request, Routes};
 use silt_store::ObjectCopies;
 
@@ -39,7 +40,43 @@ fn is_small<'a>(extents: impl IntoIterator<Item = &'a Extent>) -> bool {
     sizes.fold(0, u64::saturating_add) <= MAX_READ_BYTES
 }
 
+/// The copies that are in memory have borrowed it from the cache, so the two give it up together.
+pub(super) struct CacheAndCopies(pub TableReader);
+
+impl ElasticCache for CacheAndCopies {
+    fn used_bytes(&self) -> u64 {
+        self.0.0.cache.used_bytes() + self.0.copies().map_or(0, ObjectCopies::memory_bytes)
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.0.0.cache.capacity_bytes()
+    }
+
+    /// A small excess of copies is left for the copier to move to the disk.
+    fn set_capacity(&self, bytes: u64) {
+        self.0.copies().inspect(|copies| copies.shrink_memory(bytes / 2));
+        self.0.borrow_memory_for_copies();
+        self.0.0.cache.set_capacity(bytes);
+    }
+}
+
 impl TableReader {
+    /// The most memory that copies may take just now, beside a share of this size. Chunks and tombstones need some too.
+    pub(crate) fn copy_memory_bytes(&self, share_bytes: u64) -> u64 {
+        let capacity_bytes = self.0.cache.capacity_bytes();
+        let most_bytes = (capacity_bytes as f64 * self.0.settings.copy_memory_ratio.clamp(0.0, 0.5)) as u64;
+        most_bytes.min((capacity_bytes / 10 * 9).saturating_sub(share_bytes))
+    }
+
+    /// Has the cache leave the copies as much memory as they take now.
+    pub(crate) fn borrow_memory_for_copies(&self) {
+        self.0.cache.lend_memory(self.copies().map_or(0, ObjectCopies::memory_bytes));
+    }
+
+    pub(crate) fn expects_copies_of(&self, tablet: TabletId) -> bool {
+        self.0.copied_tablets.lock().contains(&tablet)
+    }
+
     /// This node's copies, unless it has no disk for them.
     pub(crate) fn copies(&self) -> Option<&ObjectCopies> {
         self.0.copies.as_ref()
@@ -72,7 +109,7 @@ impl TableReader {
 impl ReadContext {
     /// Whether a small read of this part should ask for its copy. Warming leaves the copies to queries.
     fn expects_copy(&self, part: &Part) -> bool {
-        self.priority <= ReadPriority::Query && self.reader.0.copied_tablets.lock().contains(&part.tablet)
+        self.priority <= ReadPriority::Query && self.reader.expects_copies_of(part.tablet)
     }
 
     /// Whether any read of this part would be small enough for its copy.

@@ -1,7 +1,8 @@
 //! The keys and values of the query node's cache, and their encoding for the disk cache and for peers.
 //!
 //! A key always means the same value, on every node, so nothing is ever invalidated. A value that grows therefore has
-//! its length in its key, and [`super::prefixes`] remembers which length is cached.
+//! its length in its key, and [`super::prefixes`] remembers which length is cached. Tombstones may leave out
+//! some of what their key means, and then say so themselves.
 
 use std::sync::Arc;
 
@@ -10,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use silt_core::{ColumnId, Epoch, Error, PartId, Result};
 use silt_host::Reservation;
 use silt_part::{FileLayout, PageDirectory, Vector};
-use silt_store::Cached;
+use silt_store::{CacheKey, Cached, StoredValue};
 
+use super::resolved::{ResolvedVector, ResolvedVectors};
 use super::tombstones::{StoredTombstones, TombstonePrefix};
 
 pub(super) type PartCache = silt_store::Cache<PartCacheKey, CacheEntry>;
@@ -45,8 +47,8 @@ pub(super) enum CacheItem {
         column: ColumnId,
         first_row: u32,
     },
-    /// The tombstones again, for the snapshots that are older than the bitmap from which `Tombstones` starts. These start
-    /// from those snapshots' own bitmap, which has this many.
+    /// The tombstones again, for the snapshots that are older than the count from which `Tombstones` starts, or that need blocks
+    /// which it lacks. These have every block, and start from those snapshots' own bitmap, which has this many.
     OlderTombstones {
         published: u32,
     },
@@ -54,12 +56,20 @@ pub(super) enum CacheItem {
     Bitmap {
         object: u64,
     },
-    /// Some rows of several columns, whose definitions have this hash. Its vector has each column's encoding as one value.
-    Strip {
+    /// The tombstones of one block, without their order. Nothing is cached under this key: a peer cuts them out when it is asked.
+    BlockTombstones {
         block: u32,
-        first_row: u32,
-        columns: u64,
     },
+}
+
+impl CacheKey for PartCacheKey {
+    fn group(&self) -> u64 {
+        group_of(self.part)
+    }
+}
+
+pub(super) fn group_of(part: PartId) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(postcard::to_slice(&part, &mut [0; 32]).expect("an id is a few numbers"))
 }
 
 impl PartCacheKey {
@@ -88,6 +98,7 @@ pub(super) enum CacheEntry {
 /// A file's footer, and the rest of the file too if it is small.
 pub struct Footer {
     pub layout: FileLayout,
+    resolved: ResolvedVectors,
     checksum: u32,
     /// The last bytes of the object: the footer alone, or the whole of a small file.
     bytes: Bytes,
@@ -100,7 +111,12 @@ pub struct Footer {
 impl Footer {
     pub(super) fn parse(bytes: Bytes, start: usize, checksum: u32) -> Result<Self> {
         let footer = bytes.slice(start.min(bytes.len())..);
-        Ok(Self { layout: FileLayout::parse(footer, checksum)?, checksum, bytes, start, _reservation: None })
+        let layout = FileLayout::parse(footer, checksum)?;
+        Ok(Self { resolved: ResolvedVectors::new(&layout), layout, checksum, bytes, start, _reservation: None })
+    }
+
+    pub(super) fn resolved(&self, block: u32, column: ColumnId) -> Option<&ResolvedVector> {
+        self.resolved.get(&self.layout, block, column)
     }
 
     pub(super) fn holding(self, reservation: Reservation) -> Self {
@@ -113,6 +129,16 @@ impl Footer {
 }
 
 impl CacheEntry {
+    pub fn of_file_vector(vector: Vector) -> Self {
+        Self::Vector(Arc::new(vector.with_clipped_sketch()))
+    }
+
+    /// A chunk is in no order, so nearly every scan tests all its rows against a window. It is soon folded, so a sketch for that
+    /// takes little memory.
+    pub fn of_chunk_vector(vector: Vector) -> Self {
+        Self::Vector(Arc::new(vector.with_any_sketch()))
+    }
+
     pub fn into_footer(self) -> Arc<Footer> {
         let Self::Footer(footer) = self else { unreachable!("a footer's key holds a footer") };
         footer
@@ -140,8 +166,20 @@ pub(super) type StoredFooter = (Bytes, usize, u32);
 const FOOTER: u8 = 0;
 const VECTOR: u8 = 1;
 const PAGE_DIRECTORY: u8 = 3;
-/// Kind 2 was tombstones without their order.
-const TOMBSTONES: u8 = 4;
+/// Kinds 2 and 4 were earlier forms of tombstones.
+const TOMBSTONES: u8 = 5;
+
+impl CacheEntry {
+    /// Only these rows of a vector that is on the disk.
+    pub fn of_stored_rows(value: &mut StoredValue<'_>, rows: &[u32]) -> Option<Self> {
+        let mut kind = Vec::new();
+        value.copy_to(0..1, &mut kind).filter(|()| kind == [VECTOR])?;
+        let size_bytes = value.size_bytes() - 1;
+        let vector =
+            Vector::decode_rows(size_bytes, rows, |bytes, out| value.copy_to(bytes.start + 1..bytes.end + 1, out));
+        Some(Self::Vector(Arc::new(vector?)))
+    }
+}
 
 impl Cached for CacheEntry {
     fn weight_bytes(&self) -> usize {
@@ -175,7 +213,7 @@ impl Cached for CacheEntry {
                 let (bytes, start, checksum) = postcard::from_bytes::<StoredFooter>(rest).map_err(Error::corrupt)?;
                 Self::Footer(Arc::new(Footer::parse(bytes, start, checksum)?))
             }
-            Some((&VECTOR, rest)) => Self::Vector(Arc::new(Vector::decode(rest)?)),
+            Some((&VECTOR, rest)) => Self::of_file_vector(Vector::decode(rest)?),
             Some((&TOMBSTONES, rest)) => {
                 Self::Tombstones(postcard::from_bytes::<StoredTombstones>(rest).map_err(Error::corrupt)?.try_into()?)
             }

@@ -18,9 +18,9 @@ const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(300);
 
 impl TableReader {
     pub(super) async fn keep_scrubbing(&self) -> Infallible {
-        sleep(FIRST_SCRUB_AFTER.min(self.0.scrub_interval)).await;
+        sleep(FIRST_SCRUB_AFTER.min(self.0.settings.scrub_interval)).await;
         loop {
-            let next = sleep(self.0.scrub_interval);
+            let next = sleep(self.0.settings.scrub_interval);
             if self.latest_catalog().history.vacuumed_at > Lsn::ZERO {
                 self.0.cache.scrub(PartCacheKey::decode, self.clone().keys_in_use()).await;
             }

@@ -15,6 +15,7 @@ const FANOUT: usize = 8;
 pub(super) struct FileTree {
     root: FileBranch,
     pub files: usize,
+    /// Less those that their published bitmaps have.
     pub rows: u64,
     /// The highest known bound of the sort column.
     pub newest: Option<Value>,
@@ -51,7 +52,7 @@ impl FileTree {
         Self {
             root: level.pop().unwrap_or_else(|| leaf(&[])),
             files: files.len(),
-            rows: files.iter().map(|file| u64::from(file.rows)).sum(),
+            rows: files.iter().map(|file| u64::from(file.rows - file.published_dead())).sum(),
             newest: files
                 .iter()
                 .map(|file| highest(file, sort_column))
@@ -122,6 +123,7 @@ mod tests {
                 index,
                 columns,
                 bitmap,
+                sorted_by: Vec::new(),
             }),
         )
     }

@@ -16,11 +16,13 @@ use parking_lot::Mutex;
 use silt_core::{ColumnId, Lsn, PartId};
 use silt_delta::{Fetched, Want};
 use silt_host::memory;
+use silt_host::stall::waiting_for;
 use silt_part::{BLOCK_ROWS, Vector};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::TableReader;
+use super::call_budget::RoundWants;
 use super::entry::{CacheEntry, CacheItem, PartCacheKey};
 use super::parts::Part;
 
@@ -35,6 +37,8 @@ const MAX_IDLE_ROUNDS: u8 = 3;
 /// The most that one value may gain in a round.
 const MAX_STEP: u32 = 1 << 14;
 const MAX_VALUES: usize = 1 << 11;
+/// Adding this much to the cache takes about as long as handing it to another thread.
+const BRIEF_BYTES: usize = 64 << 10;
 
 /// A chunk's column, or without one a part's tombstones.
 pub(super) type GrowingValue<'a> = (&'a Arc<Part>, Option<ColumnId>);
@@ -114,27 +118,84 @@ impl TableReader {
     async fn follow_once(&self) {
         let mut at = Lsn::ZERO;
         let mut held = Vec::new();
-        self.0.followed.values.lock().retain(|&(id, column), interest| {
-            let item = column.map_or(CacheItem::Tombstones, |column| CacheItem::Vector { block: 0, column });
+        self.0.followed.values.lock().retain(|&(_, column), interest| {
             let age = interest.asked_at.elapsed();
             // Where queries come more often than rounds, they keep the value current themselves.
             if age >= INTERVAL
-                && let Some((key, entry)) = self.0.prefixes.at_rest(id, item)
+                && let Some(value) = self.held_value((&interest.part, column))
             {
                 at = at.max(interest.at);
-                held.push(HeldValue { part: interest.part.clone(), key, entry });
+                held.push(value);
             }
             age < INTEREST_LASTS && interest.idle_rounds < MAX_IDLE_ROUNDS
         });
-        if held.is_empty() {
+        if !held.is_empty() && self.0.call_budget.take_spare_turn(self.turn_interval()) {
+            self.fetch_growth(at, held).await;
+        }
+    }
+
+    /// Called before a query fetches the tails of these values, each with its key at the snapshot. If the node has used up its
+    /// [budget of calls](super::call_budget), it waits for a round that is likely to bring them.
+    pub(super) async fn wait_for_turn_or_round<'a>(
+        &self,
+        at: Lsn,
+        values: impl Iterator<Item = GrowingValue<'a>>,
+        keys: &[PartCacheKey],
+        shortfalls: &[u32],
+    ) {
+        // A round only extends what is cached, and by a bounded step. The other calls follow the stream, and not the queries.
+        let suits_a_round = |(key, &short): (&PartCacheKey, &u32)| short < key.length && short <= MAX_STEP;
+        if shortfalls.iter().all(|&short| short == 0) || !keys.iter().zip(shortfalls).all(suits_a_round) {
             return;
         }
+        let add_wants = |wants: &mut RoundWants| {
+            wants.at = wants.at.max(at);
+            let lacking = values.zip(shortfalls).filter(|(_, short)| **short > 0);
+            wants.values.extend(lacking.map(|((part, column), _)| ((part.id, column), part.clone())));
+        };
+        let this = self.clone();
+        let fetch = move |RoundWants { at, values }| async move {
+            let held = values.iter().filter_map(|((_, column), part)| this.held_value((part, *column))).collect();
+            this.fetch_growth(at, held).await;
+        };
+        let Some(round) = self.0.call_budget.turn_or_round(self.turn_interval(), add_wants, fetch) else { return };
+        metrics::counter!("silt_scan_shared_tail_calls_total").increment(1);
+        {
+            // Many queries wait for it, so it must not wait for a core behind their scans.
+            let _entered = self.0.network.enter();
+            round.start();
+        }
+        waiting_for(|| "this node's turn to call the delta".to_owned(), round.wait()).await.ok();
+    }
+
+    fn turn_interval(&self) -> Duration {
+        self.0.delta.tail_call_interval(&self.latest_catalog())
+    }
+
+    fn held_value(&self, (part, column): GrowingValue<'_>) -> Option<HeldValue> {
+        let item = column.map_or(CacheItem::Tombstones, |column| CacheItem::Vector { block: 0, column });
+        let (key, entry) = self.0.prefixes.at_rest(part.id, item)?;
+        Some(HeldValue { part: part.clone(), key, entry })
+    }
+
+    async fn fetch_growth(&self, at: Lsn, held: Vec<HeldValue>) {
         let wants = held.chunk_by(HeldValue::is_asked_for_with).map(|values| (values[0].part.tablet, want_of(values)));
         let answers = self.0.delta.growth(&self.latest_catalog(), at, wants.collect()).await;
         let size_bytes: usize = answers.iter().flatten().map(Fetched::size_bytes).sum();
         metrics::counter!("silt_scan_followed_bytes_total").increment(size_bytes as u64);
+        if size_bytes <= BRIEF_BYTES {
+            return self.add_growth(&held, answers);
+        }
         let this = self.clone();
         self.compute(false, move || this.add_growth(&held, answers)).await;
+    }
+
+    /// Extends those of these values that are cached, at least as far as `at`, unless they have gained too much for one call.
+    pub(super) async fn extend_ahead(&self, at: Lsn, values: Vec<GrowingValue<'_>>) {
+        let held = values.into_iter().filter_map(|value| self.held_value(value)).collect_vec();
+        if !held.is_empty() && !memory::is_full() && self.0.call_budget.take_spare_turn(self.turn_interval()) {
+            self.fetch_growth(at, held).await;
+        }
     }
 
     fn add_growth(&self, held: &[HeldValue], answers: Vec<Option<Fetched>>) {
@@ -174,7 +235,7 @@ fn extended(values: &[HeldValue], answer: Fetched) -> Option<Vec<(PartCacheKey, 
             let extend = |(value, tail): (&HeldValue, bytes::Bytes)| {
                 let CacheEntry::Vector(before) = &value.entry else { return None };
                 let tail = Vector::decode(&tail).ok()?;
-                Some(value.longer_by(tail.len(), CacheEntry::Vector(Arc::new(Vector::concat(&[before, &tail])))))
+                Some(value.longer_by(tail.len(), CacheEntry::of_chunk_vector(before.extended(&tail))))
             };
             values.iter().zip(tails).map(extend).collect()
         }

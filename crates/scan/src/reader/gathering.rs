@@ -1,7 +1,8 @@
 //! Reads scattered rows of many parts, dead or alive, as one vector for each column. Rollups take dead rows back with these.
 //!
 //! A busy table loses a few rows in each of a thousand blocks at a time. So the vectors of a block that is in memory are
-//! found together, and not each by a look in the cache. Any other is loaded whole, since more of its rows will die, unless it has been cut into [strips](super::strips).
+//! found together, and not each by a look in the cache. A vector that is on the disk stays there, and only the pages with those rows are read. So memory goes
+//! to what queries scan, however widely rows die. A block that the cache lacks is loaded whole, since more of its rows will die.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -16,14 +17,17 @@ use silt_core::{Column, Error, Lsn, PartId, Result, TableId, TabletId, Value};
 use silt_delta::{DeadRowsPart, TableChanges, TabletOrigin};
 use silt_part::{BLOCK_ROWS, Vector, VectorBuilder};
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::entry::CacheItem;
+use super::context::written;
+use super::entry::{CacheEntry, CacheItem};
 use super::parts::PartOrigin;
-use super::strips::hash_of_meanings;
 use super::{BlockId, Part, ReadContext, ReadSnapshot, TableReader};
 
 /// How many blocks that are not in memory are read at once.
 const COLD_BLOCKS_AT_ONCE: usize = 64;
+/// With more rows than this, a block on the disk is cheaper to read whole, and is worth having in memory.
+const MAX_ROWS_IN_PLACE: usize = 32;
 /// The most text that one call returns for a column.
 const MAX_TEXT_BYTES: usize = 64 << 20;
 /// After this long a block is sought in the cache again, so that the cache knows it to be in use.
@@ -73,7 +77,8 @@ impl Part {
                 (PartId::File(id), rows, PartOrigin::File { footer, checksum, bitmap: None })
             }
             DeadRowsPart::Chunk(chunk) => {
-                let origin = PartOrigin::Chunk { columns: chunk.columns, widest_bytes: chunk.widest_bytes };
+                let origin =
+                    PartOrigin::Chunk { columns: chunk.columns, widest_bytes: chunk.widest_bytes, peeked: Vec::new() };
                 (PartId::Chunk(chunk.id), chunk.rows, origin)
             }
         };
@@ -165,30 +170,53 @@ impl ReadContext {
         let vector = |column: &Column| {
             footer.layout.column_type(column.id).filter(|written_as| written_as.is_held_like(column.ty))?;
             let key = self.key(part, CacheItem::Vector { block, column: column.id }, part.block_rows(block));
-            Some(self.reader.0.cache.get(&key)?.into_vector())
+            Some(self.reader.0.cache.get_lightly(&key)?.into_vector())
         };
         columns.iter().map(vector).collect()
     }
 
     /// It returns only the wanted rows, so that a call holds few whole blocks at a time.
     async fn read_cold(&self, mut id: BlockId, rows: Vec<u32>, columns: &[Column]) -> Result<PickedBlock> {
-        let count = rows.len() as u32;
-        let sources = match self.strips_with(&id, &rows, columns).await {
-            Some(strips) => strips,
-            None => {
-                id.footer = Box::pin(self.footer(&id.part)).await?;
-                let is_on_disk =
-                    id.footer.is_some() && !self.needs_store(&id, columns) && !self.is_in_memory(&id, columns);
-                let vectors = Box::pin(self.vectors(std::slice::from_ref(&id), columns)).await?.remove(0);
-                if is_on_disk {
-                    self.note_read_back(&id, &rows, columns, &vectors);
-                }
-                metrics::counter!("silt_scan_gathered_whole_blocks_total").increment(1);
-                vec![(vectors, rows)]
-            }
-        };
-        Ok((joined(&sources, columns)?.into_iter().map(Arc::new).collect(), (0..count).collect()))
+        id.footer = Box::pin(self.footer(&id.part)).await?;
+        let all = (0..rows.len() as u32).collect();
+        if let Some(vectors) = Box::pin(self.read_in_place(&id, &rows, columns)).await {
+            return Ok((vectors, all));
+        }
+        let context = Self { disk_queue: silt_store::DiskQueue::Rows, ..self.clone() };
+        let vectors = Box::pin(context.vectors(std::slice::from_ref(&id), columns)).await?.remove(0);
+        metrics::counter!("silt_scan_gathered_whole_blocks_total").increment(1);
+        Ok((joined(&[(vectors, rows)], columns)?.into_iter().map(Arc::new).collect(), all))
     }
+
+    /// A few rows of a file's block, if each of its vectors is in memory or on the disk.
+    async fn read_in_place(&self, id: &BlockId, rows: &[u32], columns: &[Column]) -> Option<Vec<Arc<Vector>>> {
+        if id.footer.is_none() || rows.len() > MAX_ROWS_IN_PLACE {
+            return None;
+        }
+        let cache = &self.reader.0.cache;
+        let (mut in_memory, mut elsewhere) = (Vec::new(), Vec::new());
+        for (_, column) in written(std::slice::from_ref(id), columns) {
+            let key = self.key(&id.part, CacheItem::Vector { block: id.block, column: column.id }, id.rows);
+            let found = cache.get_lightly(&key);
+            elsewhere.extend(found.is_none().then_some(key));
+            in_memory.push(found);
+        }
+        let wanted = rows.to_vec();
+        let on_disk = cache.read_in_place(&elsewhere, move |value| CacheEntry::of_stored_rows(value, &wanted)).await?;
+        let mut on_disk = on_disk.into_iter();
+        let mut picked = in_memory.into_iter().map(|found| match found {
+            Some(whole) => Some(CacheEntry::Vector(Arc::new(whole.into_vector().copy_rows(rows)))),
+            None => on_disk.next(),
+        });
+        let few = BlockId { rows: rows.len() as u32, ..id.clone() };
+        columns.iter().map(|column| few.present(column, || picked.next().flatten())).collect()
+    }
+}
+
+/// After a restore, a new column may have the id of an old one.
+fn hash_of_meanings(columns: &[Column]) -> u64 {
+    let meanings = columns.iter().map(|it| (it.id, it.ty, it.former_scale, &it.backfill)).collect_vec();
+    xxh3_64(&postcard::to_stdvec(&meanings).expect("writing to memory cannot fail"))
 }
 
 fn joined(sources: &[PickedBlock], columns: &[Column]) -> Result<Vec<Vector>> {

@@ -4,7 +4,7 @@
 //!
 //! 1. A **fetch** holds the stored bytes and the values that it decodes from them. It waits for a [`FetchPermit`], in
 //!    order of [`ReadPriority`] and then of arrival. A fetch ends whether or not anyone consumes it, so every permit
-//!    comes back and the wait cannot deadlock.
+//!    comes back and the wait cannot deadlock. Warming gets a turn now and then, since it is what ends a crowd of cold queries.
 //! 2. A batch that a scan has **read ahead** is held until the scan consumes it. That may be never, if the scan is the
 //!    probe side of a join whose build side is not done, so nothing waits for these bytes. A scan reads ahead only while
 //!    there is room, and may always hold the one batch that it needs next.
@@ -20,6 +20,9 @@ use parking_lot::Mutex;
 use silt_host::stall::waiting_for_store;
 use silt_host::{ByteBudget, Reservation};
 use tokio::sync::Notify;
+
+/// A fetch for warming goes ahead of the queries once this many other fetches have gone ahead of it.
+const MAX_TURNS_LOST: u32 = 4;
 
 /// Who is waiting for a read. The most urgent comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +63,8 @@ struct FetchQueue {
     budget_bytes: u64,
     used_bytes: u64,
     arrivals: u64,
+    /// How many fetches have started while warming waited, since it last had a turn.
+    turns_lost: u32,
     /// The bytes that each waiting fetch needs, and how to wake it.
     waiting: BTreeMap<Ticket, (u64, Arc<Notify>)>,
 }
@@ -73,7 +78,13 @@ pub struct FetchPermit {
 
 impl InFlight {
     pub fn new(budget_bytes: u64) -> Self {
-        let queue = FetchQueue { budget_bytes: budget_bytes / 2, used_bytes: 0, arrivals: 0, waiting: BTreeMap::new() };
+        let queue = FetchQueue {
+            budget_bytes: budget_bytes / 2,
+            used_bytes: 0,
+            arrivals: 0,
+            turns_lost: 0,
+            waiting: BTreeMap::new(),
+        };
         Self {
             fetches: Arc::new(Mutex::new(queue)),
             read_ahead: ByteBudget::new(budget_bytes / 2),
@@ -114,16 +125,30 @@ impl InFlight {
 impl FetchQueue {
     /// Starts fetches from the front of the queue, for as long as they fit.
     fn grant(&mut self) {
-        while let Some(first) = self.waiting.first_entry() {
-            let (priority, _) = *first.key();
-            let (bytes, _) = *first.get();
+        while let Some((ticket, priority)) = self.next_in_line() {
+            let (bytes, _) = self.waiting[&ticket];
             if self.used_bytes > 0 && self.used_bytes + bytes > priority.limit_bytes(self.budget_bytes) {
                 break;
             }
             self.used_bytes += bytes;
-            let (_, granted) = first.remove();
+            let (_, granted) = self.waiting.remove(&ticket).expect("it is waiting");
             granted.notify_one();
+            let has_passed_warming = ticket.0 != ReadPriority::Warming && self.first_of_warming().is_some();
+            self.turns_lost = if has_passed_warming { self.turns_lost.saturating_add(1) } else { 0 };
         }
+    }
+
+    /// The fetch that starts next, and the priority that it has for that.
+    fn next_in_line(&self) -> Option<(Ticket, ReadPriority)> {
+        let first = *self.waiting.keys().next()?;
+        let is_due = first.0 == ReadPriority::Query && self.turns_lost >= MAX_TURNS_LOST;
+        // A large fetch would hold up the queries until most of the others had ended.
+        let overdue = self.first_of_warming().filter(|&(_, bytes)| is_due && bytes <= self.budget_bytes / 8);
+        Some((overdue.map_or(first, |(ticket, _)| ticket), first.0))
+    }
+
+    fn first_of_warming(&self) -> Option<(Ticket, u64)> {
+        self.waiting.range((ReadPriority::Warming, 0)..).next().map(|(&ticket, &(bytes, _))| (ticket, bytes))
     }
 }
 
@@ -159,6 +184,22 @@ mod tests {
         };
         join_all([Warming, Warming, Query, NewFile, Query, Lookup].into_iter().enumerate().map(fetch)).await;
         assert_eq!(*started.lock(), [0, 5, 2, 4, 3, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queries_that_never_stop_leave_warming_one_fetch_in_five() {
+        let in_flight = InFlight::new(160);
+        let started = Mutex::new(Vec::new());
+        let fetch = async |priority| loop {
+            let _permit = in_flight.reserve_fetch(priority, 5).await;
+            started.lock().push(priority);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        let all = join_all([Query; 100].into_iter().chain([Warming; 8]).map(fetch));
+        tokio::time::timeout(Duration::from_secs(100), all).await.unwrap_err();
+        let started = started.lock();
+        let percent = 100 * started.iter().filter(|&&priority| priority == Warming).count() / started.len();
+        assert!((18..=20).contains(&percent), "{percent}");
     }
 
     #[test]

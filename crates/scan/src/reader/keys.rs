@@ -1,11 +1,12 @@
 //! Look-ups by primary key. The delta's key index gives each row's part and position, and only those rows are read.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
@@ -59,9 +60,12 @@ impl TableReader {
     /// Whether each key has a row. It reads no row, and so never waits for the store.
     pub async fn has_keys(&self, snapshot: &ReadSnapshot, table: TableId, keys: &[Bytes]) -> Result<Vec<bool>> {
         let (table, catalog) = (snapshot.table(table)?, snapshot.catalog_for_delta());
-        let located = Box::pin(self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn()));
-        let locations = waiting_for(|| format!("the key index of table {}", table.name), located).await?;
-        Ok(locations.iter().map(Option::is_some).collect())
+        fn are_some<T>(found: Vec<Option<T>>) -> Vec<bool> {
+            found.iter().map(Option::is_some).collect()
+        }
+        let located = self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn()).map_ok(are_some);
+        let found = Box::pin(self.or_peek(keys, located, || self.peek(snapshot, table, keys).map_ok(are_some).boxed()));
+        waiting_for(|| format!("the key index of table {}", table.name), found).await
     }
 
     /// For a table with a `version_column`: the version of each key that is deleted, at the snapshot or a little later.
@@ -76,6 +80,16 @@ impl TableReader {
 
     /// Finds the part and position of each key's live row. Keys that have no live row are left out.
     pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<LocatedKeys>> {
+        let applied = pin!(self.locate_once_applied(snapshot, table, keys));
+        self.or_peek(keys, applied, || self.locate_by_peeking(snapshot, table, keys).boxed()).await
+    }
+
+    async fn locate_once_applied(
+        &self,
+        snapshot: &ReadSnapshot,
+        table: &Table,
+        keys: &[Bytes],
+    ) -> Result<Vec<LocatedKeys>> {
         let catalog = snapshot.catalog_for_delta();
         let located = async {
             match keys {

@@ -8,24 +8,27 @@
 //!
 //! 1. [`pins`] takes a snapshot, and keeps it readable while it is in use.
 //! 2. [`parts`] lists a table's parts with their two counts, and [`file_tree`] finds those in a range. For a look-up by key,
-//!    [`keys`] finds the rows instead.
+//!    [`keys`] finds the rows instead, and [`peeks`] does if the delta is far behind.
 //! 3. [`context`] reads footers and vectors, and converts them to the snapshot's schema. [`entry`] defines what the
 //!    cache holds, and [`peers`] asks other nodes' caches for what this one lacks. [`in_flight`] bounds the
-//!    memory of the fetches that are under way.
+//!    memory of the fetches that are under way, and [`widening`] makes fewer of them while the store throttles.
+//!    A file's footer remembers the vectors that were [`resolved`].
 //! 4. [`tails`] fetches the rows and tombstones that the delta has gained. [`prefixes`] makes concurrent queries share
-//!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
+//!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows. For a small table, [`rereads`] fetches them
+//!    together with the list of parts.
 //!
-//! [`sequels`] does the second step ahead of a query, and [`following`] does most of the fourth.
+//! [`sequels`] does the second step ahead of a query, and [`following`] does most of the fourth. [`call_budget`] bounds its calls.
 //!
 //! A look-up reads only its own rows ([`picking`]): from the cache, from the node that holds their block ([`holders`]),
 //! or from single [`pages`] of a file. Small reads of a file ask for its [copy](copies) on a node's disk before the store.
-//! Rollups read the rows that have died by [`gathering`] them, from [`strips`] if their blocks are on the disk.
+//! Rollups read the rows that have died by [`gathering`] them, wherever in the cache their blocks lie.
 //!
-//! Three more steer the cache: [`cached_parts`] evicts retired parts, [`probation`] evicts blocks that only one look-up
+//! Four more steer the cache: [`cached_parts`] evicts retired parts, [`trimming`] shrinks the tombstones of the others, [`probation`] evicts blocks that only one look-up
 //! has read, and [`usage`] records which columns this node has just scanned. For cache warming, [`recorder`] adds to the
 //! heat map, and [`preload`] fetches entries that no query has asked for yet.
 
 mod cached_parts;
+mod call_budget;
 mod context;
 mod copies;
 mod entry;
@@ -41,6 +44,7 @@ mod key_batches;
 mod keys;
 mod pages;
 mod parts;
+mod peeks;
 mod peers;
 mod picking;
 mod pins;
@@ -48,11 +52,14 @@ mod prefixes;
 mod preload;
 mod probation;
 mod recorder;
+mod rereads;
+mod resolved;
 mod sequels;
-mod strips;
 mod tails;
 mod tombstones;
+mod trimming;
 mod usage;
+mod widening;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -67,11 +74,12 @@ use silt_delta::DeltaClient;
 use silt_host::memory::ElasticCache;
 use silt_host::{Cores, Host, Random, Rpc, watch};
 use silt_log::{LogClient, Snapshot};
-use silt_store::{CacheSettings, ObjectCopies, Store};
+use silt_store::{CacheSettings, DiskQueue, ObjectCopies, Store};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use self::cached_parts::CachedParts;
+use self::call_budget::CallBudget;
 pub use self::context::{BlockId, ReadContext, ReadCounters};
 pub(crate) use self::context::{FILES_AT_ONCE, VectorId};
 pub use self::entry::Footer;
@@ -96,9 +104,11 @@ use self::prefixes::Prefixes;
 pub(crate) use self::preload::{CacheTier, Loan};
 use self::probation::Probation;
 use self::recorder::HeatRecorder;
+use self::rereads::LastScans;
 use self::sequels::Sequels;
-use self::strips::BlocksReadBack;
 pub use self::tombstones::{LiveMask, TombstonePrefix};
+pub use self::trimming::OwnBlocks;
+use self::trimming::{FindOwnBlocks, TrimmedFiles};
 pub use self::usage::{ColumnUsage, TableUse};
 
 const MAX_FOOTER_PREFETCHES: usize = 32;
@@ -119,25 +129,26 @@ struct ReaderState {
     rpc: Rpc,
     random: Random,
     cache: PartCache,
-    cache_bytes: u64,
-    scrub_interval: Duration,
+    settings: CacheSettings,
     copies: Option<ObjectCopies>,
     copied_tablets: Mutex<HashSet<TabletId>>,
     in_flight: InFlight,
     prefixes: Arc<Prefixes>,
     followed: Followed,
+    call_budget: Arc<CallBudget>,
     /// The runtime that serves the network.
     network: Handle,
     listings: PartListings,
     sequels: Sequels,
+    last_scans: LastScans,
     key_batches: KeyBatches,
     cached_parts: CachedParts,
     probation: Probation,
-    read_back: BlocksReadBack,
     gathered_blocks: GatheredBlocks,
     footer_prefetches: Arc<Semaphore>,
     find_holder: OnceLock<FindHolder>,
     find_lenders: OnceLock<FindLenders>,
+    find_own_blocks: OnceLock<FindOwnBlocks>,
     reads_from_holders: Semaphore,
     pins: Pins,
     usage: ColumnUsage,
@@ -172,23 +183,24 @@ impl TableReader {
             random: host.random.clone(),
             prefixes: Prefixes::new(cache.clone()),
             cache,
-            cache_bytes: size.memory_bytes + size.disk_bytes,
-            scrub_interval: size.scrub_interval,
+            settings: size,
             copies,
             copied_tablets: Mutex::default(),
             in_flight: InFlight::new(size.in_flight_bytes),
             followed: Followed::default(),
+            call_budget: Arc::default(),
             network: Handle::current(),
             listings: PartListings::new(),
             sequels: Sequels::new(),
+            last_scans: LastScans::new(),
             key_batches: KeyBatches::default(),
             cached_parts: CachedParts::default(),
             probation: Probation::new(size.memory_bytes),
-            read_back: BlocksReadBack::new(),
             gathered_blocks: GatheredBlocks::default(),
             footer_prefetches: Arc::new(Semaphore::new(MAX_FOOTER_PREFETCHES)),
             find_holder: OnceLock::new(),
             find_lenders: OnceLock::new(),
+            find_own_blocks: OnceLock::new(),
             reads_from_holders: Semaphore::new(MAX_READS_FROM_HOLDERS),
             pins: Pins::default(),
             usage: ColumnUsage::default(),
@@ -246,7 +258,7 @@ impl TableReader {
     /// Lists the table's parts at the snapshot. Chunks come with minimum and maximum values for at least the `bounded`
     /// columns.
     pub async fn describe(&self, snapshot: &ReadSnapshot, table: &Table, bounded: &[ColumnId]) -> Result<TableView> {
-        self.0.listings.describe(&self.0.delta, snapshot, table, bounded).await
+        self.0.listings.describe(self, snapshot, table, bounded).await
     }
 
     /// Notes that a query is about to scan the table, and starts to list the one that its transaction is likely to
@@ -255,7 +267,7 @@ impl TableReader {
         match snapshot.note_read(table) {
             Some(first) if first != table => self.0.sequels.follow(first, table),
             None if let Some(next) = self.0.sequels.begin(table).and_then(|next| snapshot.table(next).ok()) => {
-                self.0.listings.ask_ahead(&self.0.delta, snapshot, next);
+                self.0.listings.ask_ahead(self, snapshot, next);
             }
             _ => {}
         }
@@ -270,7 +282,8 @@ impl TableReader {
     /// A context for reading parts that exist at the snapshot `at`. Some node, not necessarily this one, must have
     /// pinned that snapshot.
     pub fn read_context(&self, at: Lsn, counters: ReadCounters) -> ReadContext {
-        ReadContext { reader: self.clone(), store: self.0.store.clone(), priority: ReadPriority::Query, at, counters }
+        let (priority, disk_queue) = (ReadPriority::Query, DiskQueue::Scans);
+        ReadContext { reader: self.clone(), store: self.0.store.clone(), priority, disk_queue, at, counters }
     }
 
     /// A context for prefetching files, which has the lowest priority.
@@ -284,7 +297,7 @@ impl TableReader {
     }
 
     pub(crate) fn paced_store(&self) -> Store {
-        self.0.store.paced()
+        self.0.store.paced(self.pool(&self.latest_catalog()).members().count())
     }
 
     /// Whether this node has read the part, and has not yet found it retired.
@@ -309,14 +322,18 @@ impl TableReader {
         &self.0.usage
     }
 
-    /// The cache's capacity, in memory and on disk together.
+    /// The cache's capacity, in memory and on disk together. It falls while the node is short of memory.
     pub fn cache_bytes(&self) -> u64 {
-        self.0.cache_bytes
+        self.0.cache.present_capacity_bytes()
+    }
+
+    pub(crate) fn cache_settings(&self) -> &CacheSettings {
+        &self.0.settings
     }
 
     /// The cache's memory, for the governor to shrink when the node is short of it.
     pub fn elastic_cache(&self) -> Box<dyn ElasticCache> {
-        Box::new(self.0.cache.clone())
+        Box::new(copies::CacheAndCopies(self.clone()))
     }
 
     /// The newest catalog that this node has seen. It decides where requests are sent, and no answer depends on it.
@@ -328,7 +345,7 @@ impl TableReader {
         self.0.latest.clone()
     }
 
-    /// Evicts retired parts from the cache, until the future is dropped.
+    /// Evicts retired parts from the cache, and trims the tombstones of the others, until the future is dropped.
     pub async fn sweep(&self) -> Infallible {
         tokio::select! {
             biased;
@@ -338,14 +355,16 @@ impl TableReader {
     }
 
     async fn sweep_memory(&self) -> Infallible {
+        let mut trimmed = TrimmedFiles::default();
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.0.usage.sweep();
             let gone = self.0.cached_parts.sweep(&self.latest_catalog());
             if !gone.is_empty() {
                 self.0.prefixes.retain(|part| !gone.contains(&part));
-                self.0.cache.retain(|key| !gone.contains(&key.part));
+                gone.iter().for_each(|&part| self.0.cache.remove_group(entry::group_of(part)));
             }
+            self.trim_tombstones(&mut trimmed);
         }
     }
 }

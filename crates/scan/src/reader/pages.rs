@@ -31,17 +31,28 @@ struct WantedPage {
     location: PageLocation,
 }
 
+fn directory_entry(bytes: Option<Bytes>) -> Result<CacheEntry> {
+    let directory = bytes.map(|bytes| PageDirectory::decode(&bytes)).transpose()?;
+    Ok(CacheEntry::PageDirectory(directory.map(Arc::new)))
+}
+
 impl ReadContext {
+    /// Caches a directory that came with another answer of the delta.
+    pub(super) fn keep_page_directory(&self, part: &Part, block: u32, bytes: Option<Bytes>) -> Result<()> {
+        let key = self.key(part, CacheItem::PageDirectory { block }, 0);
+        if !self.reader.0.cache.is_in_memory(&key) {
+            self.reader.0.cache.insert(key, directory_entry(bytes)?);
+        }
+        Ok(())
+    }
+
     /// Returns `None` for a file that was written before files had page directories.
     pub(super) async fn page_directory(&self, part: &Part, block: u32) -> Result<Option<Arc<PageDirectory>>> {
         let PartId::File(file) = part.id else { unreachable!("only files have pages") };
         let (this, tablet) = (self.clone(), part.tablet);
         let fetch =
             async move || match this.read_delta(vec![(tablet, Want::PageDirectory { file, block })]).await?.pop() {
-                Some(Fetched::PageDirectory(bytes)) => {
-                    let directory = bytes.map(|bytes| PageDirectory::decode(&bytes)).transpose()?;
-                    Ok(CacheEntry::PageDirectory(directory.map(Arc::new)))
-                }
+                Some(Fetched::PageDirectory(bytes)) => directory_entry(bytes),
                 _ => Err(Error::corrupt("the delta answered with something other than a page directory")),
             };
         let entry = self.reader.0.cache.get_or_fetch(self.key(part, CacheItem::PageDirectory { block }, 0), fetch);

@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Bitmap, ColumnStats, File, Table, Tablet};
 use silt_core::{ColumnId, ColumnType, Extent, FileId, Lsn, PartId, Result, TableId, TabletId, Value};
-use silt_delta::{ChunkView, DeltaClient, TabletView};
+use silt_delta::{ChunkView, TabletView};
 use silt_host::Flight;
 use silt_host::stall::waiting_for;
 use silt_part::BLOCK_ROWS;
 use tokio::time::Instant;
 
-use super::ReadSnapshot;
 use super::file_tree::FileTree;
+use super::{ReadSnapshot, TableReader};
 
 const MAX_TABLES_REMEMBERED: usize = 8192;
 /// Concurrent queries do not arrive in the order of their snapshots. So a new listing does not replace the few that were asked
@@ -40,8 +40,17 @@ pub struct Part {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum PartOrigin {
-    File { footer: Extent, checksum: u32, bitmap: Option<Bitmap> },
-    Chunk { columns: Arc<[(ColumnId, ColumnType)]>, widest_bytes: u64 },
+    File {
+        footer: Extent,
+        checksum: u32,
+        bitmap: Option<Bitmap>,
+    },
+    /// Only the part that is made up for [peeked](super::peeks) rows carries any.
+    Chunk {
+        columns: Arc<[(ColumnId, ColumnType)]>,
+        widest_bytes: u64,
+        peeked: Vec<Vec<Value>>,
+    },
 }
 
 impl Part {
@@ -60,7 +69,7 @@ impl Part {
             tablet: TabletId(1),
             rows,
             dead: 0,
-            origin: PartOrigin::Chunk { columns: Arc::new([]), widest_bytes: 0 },
+            origin: PartOrigin::Chunk { columns: Arc::new([]), widest_bytes: 0, peeked: Vec::new() },
         }
     }
 
@@ -131,12 +140,22 @@ impl<'a> PartView<'a> {
         }
     }
 
+    /// If it is a file: how many of its rows are dead, and how many of those its bitmap has.
+    pub(crate) fn dead_in_file(self) -> Option<(FileId, (u32, u32))> {
+        let PartKind::File(file) = self.kind else { return None };
+        Some((file.id, (self.tablet.dead_in(file), file.published_dead())))
+    }
+
     pub fn to_part(self) -> Option<Part> {
         let tablet = self.tablet.tablet;
         match self.kind {
             PartKind::File(file) => Part::of_file(tablet, file, self.tablet.dead_in(file)),
             PartKind::Chunk(chunk) => {
-                let origin = PartOrigin::Chunk { columns: chunk.columns.clone(), widest_bytes: chunk.widest_bytes };
+                let origin = PartOrigin::Chunk {
+                    columns: chunk.columns.clone(),
+                    widest_bytes: chunk.widest_bytes,
+                    peeked: Vec::new(),
+                };
                 Some(Part { id: self.id(), tablet, rows: chunk.rows, dead: chunk.dead, origin })
             }
         }
@@ -179,11 +198,18 @@ impl TableView {
         })
     }
 
-    /// How many parts it has, and how many rows, dead or alive.
-    pub fn size(&self) -> (usize, u64) {
-        let of_files = self.trees().map(|tree| (tree.files, tree.rows));
-        let of_chunks = self.views.iter().flat_map(|view| &view.chunks).map(|chunk| (1, u64::from(chunk.rows)));
-        of_files.chain(of_chunks).fold((0, 0), |(parts, rows), more| (parts + more.0, rows + more.1))
+    pub fn part_count(&self) -> usize {
+        self.trees().zip(self.views.iter()).map(|(tree, view)| tree.files + view.chunks.len()).sum()
+    }
+
+    /// It visits only the files that have lost rows since their bitmaps were published.
+    pub fn live_rows(&self) -> u64 {
+        let of_tablet = |((tree, view), tablet): ((&FileTree, &TabletView), &Arc<Tablet>)| {
+            let unpublished = |(id, dead): &(_, u32)| Some(dead.saturating_sub(tablet.files.get(id)?.published_dead()));
+            let in_chunks = view.chunks.iter().map(|chunk| u64::from(chunk.rows - chunk.dead)).sum::<u64>();
+            (tree.rows + in_chunks).saturating_sub(view.file_dead.iter().filter_map(unpublished).map(u64::from).sum())
+        };
+        self.trees().zip(self.views.iter()).zip(self.tablets.iter()).map(of_tablet).sum()
     }
 
     /// The [newest value](newest_value) of the table's sort column, which the listing must have bounds for.
@@ -236,25 +262,25 @@ impl PartListings {
 
     pub async fn describe(
         &self,
-        delta: &DeltaClient,
+        reader: &TableReader,
         snapshot: &ReadSnapshot,
         table: &Table,
         bounded: &[ColumnId],
     ) -> Result<TableView> {
-        let PartListing { tablets, trees, views, .. } = self.find_or_ask(delta, snapshot, table, bounded);
+        let PartListing { tablets, trees, views, .. } = self.find_or_ask(reader, snapshot, table, bounded);
         let views = waiting_for(|| format!("the list of parts of table {}", table.name), views.wait()).await?;
         Ok(TableView { tablets, trees, sort_column: table.schema.order_by.first().copied(), views })
     }
 
     /// Starts a listing that nobody is waiting for yet, with the bounds that the last one had.
-    pub fn ask_ahead(&self, delta: &DeltaClient, snapshot: &ReadSnapshot, table: &Table) {
-        self.find_or_ask(delta, snapshot, table, &[]).views.start();
+    pub fn ask_ahead(&self, reader: &TableReader, snapshot: &ReadSnapshot, table: &Table) {
+        self.find_or_ask(reader, snapshot, table, &[]).views.start();
     }
 
     /// Returns the cached listing if it is valid for this snapshot, and otherwise starts a new request.
     fn find_or_ask(
         &self,
-        delta: &DeltaClient,
+        reader: &TableReader,
         snapshot: &ReadSnapshot,
         table: &Table,
         bounded: &[ColumnId],
@@ -276,11 +302,13 @@ impl PartListings {
         let before = listings.iter().flat_map(|known| known.bounded.iter());
         let bounded: Arc<[_]> = before.chain(bounded).copied().sorted().dedup().collect();
         let views = {
-            let delta = delta.clone();
+            let reader = reader.clone();
             let catalog = snapshot.catalog_for_delta();
             let table = table.id;
             let bounded = bounded.clone();
-            Flight::new(async move { Ok(delta.describe(&catalog, table, at, &bounded).await?.into()) })
+            Flight::new(async move {
+                Ok(reader.with_growth(table, at, reader.0.delta.describe(&catalog, table, at, &bounded)).await?.into())
+            })
         };
         let tablets: Arc<[_]> = catalog.tablets_of(table).cloned().collect();
         let tree_of = |(index, tablet): (usize, &Arc<Tablet>)| {

@@ -26,7 +26,7 @@ use silt_store::Cached;
 use tokio::time::Instant;
 
 use super::entry::{CacheEntry, CacheItem, PartCacheKey};
-use super::{Part, ReadContext, ReadPriority, TableReader};
+use super::{Part, ReadContext, ReadPriority, TableReader, TombstonePrefix};
 
 /// How long a read waits for the blocks' holders before it also asks the store.
 const HOLDERS_PATIENCE: Duration = Duration::from_millis(80);
@@ -151,18 +151,20 @@ impl TableReader {
     /// one that is asking this node.
     async fn cached_entry(&self, key: &PartCacheKey) -> Option<CacheEntry> {
         match key.item {
-            CacheItem::Tombstones => self.as_bitmap(key),
-            CacheItem::OlderTombstones { .. } | CacheItem::Bitmap { .. } | CacheItem::Strip { .. } => None,
+            CacheItem::BlockTombstones { block } => {
+                let all = PartCacheKey { item: CacheItem::Tombstones, ..*key };
+                self.as_bitmap(&all, |it| it == block).filter(|it| it.has([block])).map(CacheEntry::Tombstones)
+            }
+            CacheItem::Tombstones | CacheItem::OlderTombstones { .. } | CacheItem::Bitmap { .. } => None,
             CacheItem::Footer | CacheItem::Vector { .. } | CacheItem::PageDirectory { .. } | CacheItem::Page { .. } => {
                 self.0.cache.get_without_fetching(key).await
             }
         }
     }
 
-    /// These tombstones as a bitmap would give them, if they are in memory.
-    pub(super) fn as_bitmap(&self, key: &PartCacheKey) -> Option<CacheEntry> {
-        let tombstones = self.0.prefixes.peek(key)?.into_tombstones().first(key.length)?;
-        tombstones.without_order().ok().map(CacheEntry::Tombstones)
+    /// These tombstones as a bitmap would give them, for those of some blocks that are in memory.
+    pub(super) fn as_bitmap(&self, key: &PartCacheKey, keep: impl Fn(u32) -> bool) -> Option<TombstonePrefix> {
+        self.0.prefixes.peek(key)?.into_tombstones().first(key.length)?.without_order(keep).ok()
     }
 
     /// Asks each entry's first lender for it, then the second for those that are still missing, and so on.

@@ -41,6 +41,9 @@ impl ReadContext {
         let is_few = wanted.rows.len() <= FEW_ROWS;
         match &part.origin {
             _ if columns.is_empty() => return Ok(Vec::new()),
+            PartOrigin::Chunk { peeked, .. } if !peeked.is_empty() => {
+                return Ok(columns.iter().map(|column| pick_carried(&id, &wanted.rows, column)).collect());
+            }
             PartOrigin::Chunk { .. } => {
                 if is_few && !columns.iter().all(|column| self.reader.0.prefixes.peek(&key(column)).is_some()) {
                     return Box::pin(self.rows_from_delta(&id, &wanted.rows, columns)).await;
@@ -95,4 +98,14 @@ impl ReadContext {
         };
         Ok(columns.iter().map(present).collect())
     }
+}
+
+/// One column of some rows of a part that carries them, in the column's present type.
+fn pick_carried(id: &BlockId, rows: &[u32], column: &Column) -> Vector {
+    let PartOrigin::Chunk { columns, peeked, .. } = &id.part.origin else { unreachable!("a file carries no rows") };
+    let Some(index) = columns.iter().position(|&(id, _)| id == column.id) else {
+        return Vector::constant(column.ty.class(), column.backfill.as_datum(), rows.len());
+    };
+    let value = |&row: &u32| column.widen(columns[index].1, peeked[row as usize][index].as_datum());
+    Vector::from_datums(column.ty.class(), rows.iter().map(value))
 }

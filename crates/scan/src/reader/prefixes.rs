@@ -151,6 +151,39 @@ impl Prefixes {
         wants.map(shortfall).collect()
     }
 
+    /// The longest prefix of each part's tombstones, in the order of the parts. This does not count as a use.
+    pub fn tombstones_in_memory(&self) -> Vec<(PartCacheKey, CacheEntry)> {
+        let mut keys = Vec::from_iter(self.tips.lock().values().filter_map(|tip| tip.held));
+        keys.retain(|key| matches!(key.item, CacheItem::Tombstones | CacheItem::OlderTombstones { .. }));
+        keys.sort_unstable_by_key(|key| (key.part, key.length));
+        keys.into_iter().filter_map(|key| Some((key, self.cache.peek(&key)?))).collect()
+    }
+
+    /// Caches another form of a prefix, unless a longer one has taken its place.
+    pub fn exchange(&self, key: PartCacheKey, entry: CacheEntry) {
+        let tips = self.tips.lock();
+        if tips.get(&(key.part, key.item)).is_some_and(|tip| tip.held == Some(key)) {
+            self.cache.insert(key, entry);
+        }
+    }
+
+    /// Caches a prefix in place of the one that is held, even if that is longer.
+    pub fn replace(&self, key: PartCacheKey, entry: CacheEntry) {
+        let mut tips = self.tips.lock();
+        self.cache.insert(key, entry);
+        if let Some(old) = tips.entry((key.part, key.item)).or_default().held.replace(key).filter(|old| *old != key) {
+            self.cache.remove(&old);
+        }
+    }
+
+    pub fn forget(&self, key: &PartCacheKey) {
+        let mut tips = self.tips.lock();
+        if tips.get(&(key.part, key.item)).is_some_and(|tip| tip.held == Some(*key) && tip.arriving.is_none()) {
+            tips.remove(&(key.part, key.item));
+            self.cache.remove(key);
+        }
+    }
+
     pub fn retain(&self, keep: impl Fn(PartId) -> bool) {
         self.tips.lock().retain(|&(part, _), _| keep(part));
     }
@@ -236,7 +269,7 @@ impl Prefixes {
     /// Caches each entry in place of the shorter prefix that it extends.
     pub fn insert(&self, keys: &[PartCacheKey], entries: &[CacheEntry]) {
         for (key, entry) in keys.iter().zip(entries) {
-            self.cache.insert(*key, entry.clone());
+            self.cache.insert_wanted(*key, entry.clone());
         }
         let mut tips = self.tips.lock();
         for &key in keys {

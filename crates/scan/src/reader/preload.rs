@@ -7,8 +7,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::future::ready;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use silt_core::catalog::Member;
 use silt_core::{PartId, Result};
 use silt_part::BLOCK_ROWS;
@@ -17,7 +17,7 @@ use super::context::{ReadContext, VectorId};
 use super::entry::{CacheEntry, CacheItem, Footer, PartCacheKey};
 use super::parts::Part;
 use super::peers::Urgency;
-use super::{TableReader, prefixes};
+use super::{ReadPriority, TableReader, TombstonePrefix};
 
 /// What came of asking a peer for some entries. The best outcome is the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +35,38 @@ pub(crate) enum Loan {
 pub(crate) enum CacheTier {
     Memory,
     Disk,
+}
+
+/// The tombstones in a part's delete bitmap, as they come from the holders of its blocks. The later ones always come from the delta.
+pub(crate) struct BitmapPieces<'a> {
+    context: &'a ReadContext,
+    part: &'a Part,
+    blocks: &'a [u32],
+    pieces: Mutex<Vec<TombstonePrefix>>,
+}
+
+impl BitmapPieces<'_> {
+    pub fn lacking(&self) -> Vec<u32> {
+        let pieces = self.pieces.lock();
+        self.blocks.iter().copied().filter(|&block| !pieces.iter().any(|piece| piece.has([block]))).collect()
+    }
+
+    /// Asks a peer for every block that is lacking. The outcome is that of `block`.
+    pub async fn copy(&self, peer: &Member, block: u32) -> Loan {
+        let keys = self.context.keys_of_bitmap(self.part, &self.lacking());
+        let Some(lent) = self.context.reader.borrow_from(peer, keys, Urgency::CanWait).await else { return Loan::Busy };
+        self.pieces.lock().extend(lent.into_iter().flatten().map(CacheEntry::into_tombstones));
+        if self.lacking().contains(&block) { Loan::Lacking } else { Loan::Copied }
+    }
+
+    /// Caches them, unless a query has been quicker. Returns whether the pieces fitted together.
+    pub fn keep(self) -> bool {
+        let Self { context, part, blocks, pieces } = self;
+        let Some(bitmap) = part.bitmap().filter(|_| context.lacks_bitmap(part, blocks)) else { return true };
+        let key = context.key(part, CacheItem::Tombstones, bitmap.dead);
+        let joined = TombstonePrefix::joined(&pieces.into_inner(), bitmap.dead, part.rows);
+        joined.map(|joined| context.reader.0.prefixes.replace(key, CacheEntry::Tombstones(joined))).is_ok()
+    }
 }
 
 impl ReadContext {
@@ -57,17 +89,24 @@ impl ReadContext {
         self.reader.0.cache.contains(&self.vector_key(id))
     }
 
-    /// Whether reading the part's tombstones would take a request to the store, because none of them are cached.
-    pub(crate) fn lacks_bitmap(&self, part: &Part) -> bool {
+    /// Whether reading the tombstones of these blocks of a part would take a request to the store.
+    pub(crate) fn lacks_bitmap(&self, part: &Part, blocks: &[u32]) -> bool {
         let Some(key) = self.bitmap_key(part) else { return false };
-        self.reader.0.prefixes.peek(&self.key(part, CacheItem::Tombstones, 0)).is_none()
-            && !self.reader.0.cache.contains(&key)
+        match self.reader.0.prefixes.peek(&self.key(part, CacheItem::Tombstones, 0)) {
+            Some(held) => !held.into_tombstones().has(blocks.iter().copied()),
+            None => !self.reader.0.cache.contains(&key),
+        }
     }
 
     /// Saves the tombstones of the part's bitmap for the next process. A node that follows the delta never reads the bitmap.
     pub(crate) fn save_bitmap(&self, part: &Part) {
         let Some(key) = self.bitmap_key(part) else { return };
-        self.reader.0.cache.save(key, || self.reader.as_bitmap(&self.key(part, CacheItem::Tombstones, key.length)));
+        self.reader.0.cache.offer(key, || self.bitmap_in_memory(part).map(CacheEntry::Tombstones));
+    }
+
+    /// Begins to put some blocks of the part's delete bitmap together, from those that this node has.
+    pub(crate) fn bitmap_pieces<'a>(&'a self, part: &'a Part, blocks: &'a [u32]) -> BitmapPieces<'a> {
+        BitmapPieces { context: self, part, blocks, pieces: Mutex::new(Vec::from_iter(self.bitmap_in_memory(part))) }
     }
 
     /// Reads those of these vectors of files that are not cached from the store.
@@ -103,21 +142,15 @@ impl ReadContext {
         self.copy(peer, vec![self.key(part, CacheItem::Footer, 0)], urgency, tier).await
     }
 
-    /// Copies the tombstones that are in the part's delete bitmap. The later ones always come from the delta.
-    pub(crate) async fn copy_bitmap(&self, peer: &Member, part: &Part) -> Loan {
-        let Some(bitmap) = part.bitmap() else { return Loan::Copied };
-        let keys = [self.key(part, CacheItem::Tombstones, bitmap.dead)];
-        let Some(mut lent) = self.reader.borrow_from(peer, keys.to_vec(), Urgency::CanWait).await else {
-            return Loan::Busy;
-        };
-        let Some(entry) = lent.pop().flatten() else { return Loan::Lacking };
-        let kept = self.reader.0.prefixes.get(&keys, |_: Vec<prefixes::Gap>| ready(Ok(vec![entry]))).await;
-        if kept.is_ok() { Loan::Copied } else { Loan::Lacking }
-    }
-
     fn keep(&self, key: PartCacheKey, entry: CacheEntry, tier: CacheTier) {
         match tier {
-            CacheTier::Memory => self.reader.0.cache.insert_fetched(key, entry),
+            CacheTier::Memory => {
+                self.reader.0.cache.insert_fetched(key, entry);
+                // A new file counts as used. A full cache would otherwise write it out at once, and keep old blocks that nobody reads.
+                if self.priority == ReadPriority::NewFile {
+                    self.reader.0.cache.get(&key);
+                }
+            }
             CacheTier::Disk => self.reader.0.cache.save(key, || Some(entry)),
         }
     }

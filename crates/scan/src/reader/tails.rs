@@ -18,7 +18,8 @@ use silt_host::stall::waiting_for;
 use silt_part::{BLOCK_ROWS, DeleteBitmap, Vector};
 
 use super::context::{BlockId, FILES_AT_ONCE, ReadContext, VectorId, written};
-use super::entry::{CacheEntry, CacheItem};
+use super::entry::{CacheEntry, CacheItem, PartCacheKey};
+use super::following::GrowingValue;
 use super::in_flight::ReadPriority;
 use super::parts::Part;
 use super::prefixes::{Gap, Prefix};
@@ -40,6 +41,24 @@ type TombstoneGap = (Arc<Part>, Option<Prefix>);
 /// Some rows of one column of a chunk.
 type ColumnRange = (Arc<Part>, ColumnId, Range<u32>);
 
+/// Which of the two cached forms of a part's tombstones is wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TombstoneUse {
+    /// The one that is followed and trimmed.
+    Usual,
+    /// One for when that will not do. It has every block, from the snapshot's own bitmap on.
+    Spare,
+}
+
+impl TombstoneUse {
+    fn item(self, part: &Part) -> CacheItem {
+        match self {
+            Self::Usual => CacheItem::Tombstones,
+            Self::Spare => CacheItem::OlderTombstones { published: published(part) },
+        }
+    }
+}
+
 impl ReadContext {
     /// Returns these vectors of chunks. One may have more rows than its block, if a later snapshot has extended it.
     pub(super) async fn chunk_vectors(&self, ids: Vec<VectorId>, missed: &Count) -> Result<Vec<CacheEntry>> {
@@ -47,9 +66,14 @@ impl ReadContext {
             return Ok(Vec::new());
         }
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
+        if self.priority == ReadPriority::Query {
+            let shortfalls = self.reader.0.prefixes.shortfalls(keys.iter().copied());
+            self.reader.wait_for_turn_or_round(self.at, ids.iter().map(growing_vector), &keys, &shortfalls).await;
+        }
         let fill = |gaps: Vec<Gap>| {
             missed.add(gaps.len());
-            self.clone().extend(Vec::new(), gaps.into_iter().map(|gap| (ids[gap.want].clone(), gap.before)).collect())
+            let gaps = gaps.into_iter().map(|gap| (ids[gap.want].clone(), gap.before)).collect();
+            self.clone().extend(Vec::new(), TombstoneUse::Usual, gaps)
         };
         self.reader.0.prefixes.get(&keys, fill).await
     }
@@ -59,26 +83,42 @@ impl ReadContext {
         Ok(self.fetch_tails(&[], &ranges).await?.1)
     }
 
-    /// Returns exactly the first `dead` tombstones of each part.
-    pub async fn tombstones(&self, parts: &[Arc<Part>]) -> Result<Vec<TombstonePrefix>> {
-        self.catch_up(parts, &[]).await
+    /// Brings the tombstones of each part up to this snapshot, for whichever of its blocks this node keeps.
+    pub async fn follow_tombstones(&self, parts: &[Arc<Part>]) -> Result<()> {
+        self.catch_up(parts, &|_, _| true, &[]).await.map(drop)
     }
 
-    /// As [`Self::tombstones`]. The same call brings these columns of the chunks up to date, where they lack few rows.
-    pub async fn catch_up(&self, parts: &[Arc<Part>], columns: &[Column]) -> Result<Vec<TombstonePrefix>> {
-        let with_dead = parts.iter().filter(|part| part.dead > 0).collect_vec();
+    /// Returns exactly the first `dead` tombstones of each part. They may lack blocks, but only if they are `enough` for the part at
+    /// that index. The same call brings these columns of the chunks up to date, where they lack few rows.
+    pub async fn catch_up(
+        &self,
+        parts: &[Arc<Part>],
+        is_enough: &(dyn Fn(usize, &TombstonePrefix) -> bool + Sync),
+        columns: &[Column],
+    ) -> Result<Vec<TombstonePrefix>> {
+        let (indexes, with_dead): (Vec<_>, Vec<_>) = parts.iter().enumerate().filter(|(_, part)| part.dead > 0).unzip();
         let vectors = self.nearly_cached(parts, columns);
-        let found = self.cached_tombstones(&with_dead, |_| CacheItem::Tombstones, vectors).await?;
-        // Where the cached tombstones start from a bitmap that is newer than this snapshot, they cannot be wound back to
-        // it. The snapshot's own are cached too, or queries that have queued would each read the store, and so keep the
-        // queue long.
-        let too_new = with_dead.iter().zip(&found).filter(|(_, found)| found.is_none()).map(|(part, _)| *part);
-        let item = |part: &Part| CacheItem::OlderTombstones { published: published(part) };
-        let mut older = self.cached_tombstones(&too_new.collect_vec(), item, Vec::new()).await?.into_iter();
+        let mut found = self.cached_tombstones(&with_dead, TombstoneUse::Usual, vectors).await?;
+        // Where the cached tombstones start after this snapshot, they cannot be wound back to it. The snapshot's own are cached
+        // too, or queries that have queued would each read the store, and so keep the queue long.
+        let is_short = |&at: &usize| !found[at].as_ref().is_some_and(|found| is_enough(indexes[at], found));
+        let short = (0..found.len()).filter(is_short).collect_vec();
+        let short_parts = short.iter().map(|&at| with_dead[at]).collect_vec();
+        for (at, whole) in
+            short.into_iter().zip(self.cached_tombstones(&short_parts, TombstoneUse::Spare, Vec::new()).await?)
+        {
+            // Blocks that were lacking are likely to be read again, and should not need each later bitmap.
+            if let (Some(_), Some(whole)) = (&found[at], &whole) {
+                let key = self.key(with_dead[at], CacheItem::Tombstones, with_dead[at].dead);
+                self.reader.0.prefixes.replace(key, CacheEntry::Tombstones(whole.clone()));
+                metrics::counter!("silt_scan_tombstone_refills_total").increment(1);
+            }
+            found[at] = whole;
+        }
         let mut found = found.into_iter();
         let of_part = |part: &Arc<Part>| match part.dead {
             0 => Ok(TombstonePrefix::none()),
-            _ => (found.next().flatten().or_else(|| older.next().flatten()))
+            _ => (found.next().flatten())
                 .ok_or_else(|| Error::internal(format!("{} has fewer tombstones than its bitmap", part.id))),
         };
         parts.iter().map(of_part).collect()
@@ -102,18 +142,18 @@ impl ReadContext {
         chosen
     }
 
-    /// Extends each part's `item` as far as this snapshot, and the `vectors` too. The result is `None` where the item starts
+    /// Extends each part's tombstones as far as this snapshot, and the `vectors` too. The result is `None` where they start
     /// after the snapshot.
     async fn cached_tombstones(
         &self,
         parts: &[&Arc<Part>],
-        item: fn(&Part) -> CacheItem,
+        usage: TombstoneUse,
         vectors: Vec<VectorId>,
     ) -> Result<Vec<Option<TombstonePrefix>>> {
         if parts.is_empty() && vectors.is_empty() {
             return Ok(Vec::new());
         }
-        let keys = parts.iter().map(|part| self.key(part, item(part), part.dead));
+        let keys = parts.iter().map(|part| self.key(part, usage.item(part), part.dead));
         let keys = keys.chain(vectors.iter().map(|id| self.vector_key(id))).collect_vec();
         let fill = |gaps: Vec<Gap>| {
             let (tombstones, vectors): (Vec<_>, Vec<_>) =
@@ -122,12 +162,16 @@ impl ReadContext {
                     Some(index) => Either::Right((vectors[index].clone(), before)),
                 });
             self.counters.cache_misses.add(vectors.len());
-            self.clone().extend(tombstones, vectors)
+            self.clone().extend(tombstones, usage, vectors)
         };
         let prefixes = &self.reader.0.prefixes;
         // Many queries wait for a brief load, so it must not wait for a core behind their scans.
-        let is_brief =
-            prefixes.shortfalls(keys.iter().copied()).into_iter().map(u64::from).sum::<u64>() <= BRIEF_VALUES;
+        let shortfalls = prefixes.shortfalls(keys.iter().copied());
+        let is_brief = shortfalls.iter().copied().map(u64::from).sum::<u64>() <= BRIEF_VALUES;
+        if self.priority == ReadPriority::Query && usage == TombstoneUse::Usual {
+            let values = parts.iter().copied().map(growing_tombstones).chain(vectors.iter().map(growing_vector));
+            self.reader.wait_for_turn_or_round(self.at, values, &keys, &shortfalls).await;
+        }
         let kept = prefixes.get_on(is_brief.then_some(&self.reader.0.network), &keys, fill).await?;
         Ok(kept.into_iter().zip(parts).map(|(kept, part)| kept.into_tombstones().first(part.dead)).collect())
     }
@@ -136,19 +180,20 @@ impl ReadContext {
     fn extend(
         self,
         tombstones: Vec<TombstoneGap>,
+        usage: TombstoneUse,
         vectors: Vec<VectorGap>,
     ) -> BoxFuture<'static, Result<Vec<CacheEntry>>> {
         Box::pin(async move {
             let start = async |(part, before): &TombstoneGap| match before {
                 Some(before) => Ok(before.clone().entry().await?.into_tombstones()),
-                None => self.published_tombstones(part).boxed().await,
+                None => self.published_tombstones(part, usage).boxed().await,
             };
             let starts = stream::iter(tombstones.iter().map(start).collect_vec()).buffered(FILES_AT_ONCE);
             let (starts, (dead, rows)) =
                 try_join(starts.try_collect::<Vec<_>>(), self.fetch_gaps(&tombstones, &vectors)).await?;
             if self.priority == ReadPriority::Query {
                 let values = dead.iter().flatten().map(Vec::len).chain(rows.iter().map(Vector::len)).sum();
-                let columns = vectors.iter().map(|((block, column), _)| (&block.part, Some(*column)));
+                let columns = vectors.iter().map(|(id, _)| growing_vector(id));
                 let growing = tombstones.iter().map(|(part, _)| (part, None));
                 let growing = growing.chain(columns.filter(|(part, _)| part.rows < BLOCK_ROWS));
                 self.reader.0.followed.note(self.at, values, growing);
@@ -156,17 +201,17 @@ impl ReadContext {
             let finish = async |part: &Part, start: TombstonePrefix, tail: Option<Vec<u32>>| {
                 let tombstones = match tail {
                     Some(tail) => start.extended(&tail, part.rows).map_err(|error| error.context(part.id))?,
-                    None => self.tombstones_from_bitmap(part).boxed().await?,
+                    None => self.tombstones_from_bitmap(part, usage).boxed().await?,
                 };
                 Ok::<_, Error>(CacheEntry::Tombstones(tombstones))
             };
             let finished = izip!(&tombstones, starts, dead).map(|((part, _), start, tail)| finish(part, start, tail));
             let mut extended = try_join_all(finished.collect_vec()).await?;
             for ((_, before), tail) in vectors.into_iter().zip(rows) {
-                extended.push(CacheEntry::Vector(Arc::new(match before {
-                    Some(before) => Vector::concat(&[&*before.entry().await?.into_vector(), &tail]),
+                extended.push(CacheEntry::of_chunk_vector(match before {
+                    Some(before) => before.entry().await?.into_vector().extended(&tail),
                     None => tail,
-                })));
+                }));
             }
             Ok(extended)
         })
@@ -187,29 +232,48 @@ impl ReadContext {
     }
 
     /// Reads a part's tombstones from the bitmap that this snapshot names, whatever the cache holds.
-    async fn tombstones_from_bitmap(&self, part: &Part) -> Result<TombstonePrefix> {
+    async fn tombstones_from_bitmap(&self, part: &Part, usage: TombstoneUse) -> Result<TombstonePrefix> {
         let lacking = [(part, published(part))];
-        let (start, (mut tail, _)) = try_join(self.published_tombstones(part), self.fetch_tails(&lacking, &[])).await?;
+        let (start, (mut tail, _)) =
+            try_join(self.published_tombstones(part, usage), self.fetch_tails(&lacking, &[])).await?;
         let tail = tail.remove(0).ok_or_else(|| self.too_old())?;
         start.extended(&tail, part.rows).map_err(|error| error.context(part.id))
     }
 
     /// Reads the tombstones in the part's delete bitmap, if it has one.
-    async fn published_tombstones(&self, part: &Part) -> Result<TombstonePrefix> {
+    async fn published_tombstones(&self, part: &Part, usage: TombstoneUse) -> Result<TombstonePrefix> {
         let Some((bitmap, key)) = part.bitmap().zip(self.bitmap_key(part)) else { return Ok(TombstonePrefix::none()) };
-        if let Some(saved) = self.reader.0.cache.get_without_fetching(&key).await {
-            return Ok(saved.into_tombstones());
+        let saved = self.reader.0.cache.get_without_fetching(&key).await.map(CacheEntry::into_tombstones);
+        if let Some(saved) = saved.clone().filter(|saved| usage == TombstoneUse::Usual || saved.is_whole()) {
+            return Ok(saved);
         }
+        // No one node need have every block, so each is sought here and then with its own holders.
+        let mut pieces = Vec::from_iter(saved.into_iter().chain(self.bitmap_in_memory(part)));
+        let is_lacking = |&block: &u32| !pieces.iter().any(|piece| piece.has([block]));
+        let lacking = (0..part.rows.div_ceil(BLOCK_ROWS)).filter(is_lacking).collect_vec();
         let read = async {
             let bytes = self.read_store(std::slice::from_ref(&bitmap.extent)).await?.remove(0);
             let tombstones =
                 TombstonePrefix::from_bitmap(DeleteBitmap::decode(&bytes, part.id, bitmap)?.dead, part.rows)?;
             Ok(vec![CacheEntry::Tombstones(tombstones)])
         };
-        let keys = [self.key(part, CacheItem::Tombstones, bitmap.dead)];
-        let read = self.read_or_borrow(&keys, vec![self.lenders(part, 0)], read);
-        let mut entries = waiting_for(|| self.describe_parts([part]), read).await?;
-        Ok(entries.remove(0).into_tombstones())
+        if !lacking.is_empty() {
+            let keys = self.keys_of_bitmap(part, &lacking);
+            let read = self.read_or_borrow(&keys, lacking.iter().map(|&it| self.lenders(part, it)).collect(), read);
+            let entries = waiting_for(|| self.describe_parts([part]), read).await?;
+            pieces.extend(entries.into_iter().map(CacheEntry::into_tombstones));
+        }
+        TombstonePrefix::joined(&pieces, bitmap.dead, part.rows).map_err(|error| error.context(part.id))
+    }
+
+    /// The tombstones in the part's delete bitmap, for those of its blocks that are in memory.
+    pub(super) fn bitmap_in_memory(&self, part: &Part) -> Option<TombstonePrefix> {
+        self.reader.as_bitmap(&self.key(part, CacheItem::Tombstones, published(part)), |_| true)
+    }
+
+    /// The keys by which peers are asked for these blocks of it.
+    pub(super) fn keys_of_bitmap(&self, part: &Part, blocks: &[u32]) -> Vec<PartCacheKey> {
+        blocks.iter().map(|&block| self.key(part, CacheItem::BlockTombstones { block }, published(part))).collect()
     }
 
     /// Fetches each part's tombstones from the given count up to the snapshot's, and each range of rows. Adjacent ranges that
@@ -267,6 +331,14 @@ fn row_tails(wanted: &[ColumnRange], fetched: Vec<Fetched>) -> Result<Vec<Vector
         _ => Err(Error::corrupt(format!("the delta did not send rows {rows:?} of {}", part.id))),
     };
     wanted.iter().map(decode).collect()
+}
+
+fn growing_tombstones(part: &Arc<Part>) -> GrowingValue<'_> {
+    (part, None)
+}
+
+fn growing_vector((block, column): &VectorId) -> GrowingValue<'_> {
+    (&block.part, Some(*column))
 }
 
 /// The memory that one of a vector's values may take while it is fetched.

@@ -10,14 +10,23 @@
 //!
 //! A mask that has been handed out never changes: it is copied first if another query is still reading it. A row has at
 //! most one tombstone, and a second one is reported as corruption.
+//!
+//! A tombstone in order takes eight bytes, and a mask a bit for each row. So the history is [trimmed](super::trimming) now and
+//! then: it starts again from a later count, and may *lack* the blocks that other nodes read. A block that is lacking is never
+//! taken to have no dead rows, and asking for its mask is an error.
+
+mod stored;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
 use datafusion::arrow::buffer::{BooleanBuffer, Buffer};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result};
 use silt_part::BLOCK_ROWS;
+
+pub(super) use self::stored::StoredTombstones;
 
 const BLOCK_WORDS: usize = BLOCK_ROWS as usize / 64;
 
@@ -34,10 +43,11 @@ pub struct TombstonePrefix {
 }
 
 struct TombstoneHistory {
-    /// How many tombstones came from a bitmap. Their order is unknown, so no shorter prefix can be served.
+    /// How many tombstones came from a bitmap, or have been trimmed. Their order is unknown, so no shorter prefix can be served.
     base: u32,
     count: u32,
-    blocks: Vec<BlockTombstones>,
+    /// `None` for a block that is lacking, which never changes. No row has died in a block beyond the end.
+    blocks: Vec<Option<BlockTombstones>>,
 }
 
 #[derive(Default)]
@@ -50,6 +60,8 @@ struct BlockTombstones {
     mask: Option<Buffer>,
     applied: usize,
     dead_in_bitmap: u32,
+    /// How many sweeps have passed since a query asked for its mask, if any has.
+    idle_sweeps: Option<u8>,
 }
 
 /// The live rows of a block in which some have died.
@@ -74,15 +86,38 @@ impl TombstonePrefix {
     }
 
     fn of_masks(masks: Vec<Option<Vec<u64>>>) -> Self {
-        let block = |mask: Option<Vec<u64>>| BlockTombstones {
-            dead_in_bitmap: mask.iter().flatten().map(|word| word.count_zeros()).sum(),
-            mask: mask.map(Buffer::from_vec),
-            ..BlockTombstones::default()
-        };
-        let blocks = Vec::from_iter(masks.into_iter().map(block));
+        let blocks = Vec::from_iter(masks.into_iter().map(BlockTombstones::of_mask));
         let count = blocks.iter().map(|block| block.dead_in_bitmap).sum();
-        let size_bytes = blocks.iter().map(BlockTombstones::size_bytes).sum();
-        Self { count, history: Arc::new(Mutex::new(TombstoneHistory { base: count, count, blocks })), size_bytes }
+        Self::of_history(TombstoneHistory { base: count, count, blocks: blocks.into_iter().map(Some).collect() })
+    }
+
+    fn of_history(history: TombstoneHistory) -> Self {
+        Self { count: history.count, size_bytes: history.size_bytes(), history: Arc::new(Mutex::new(history)) }
+    }
+
+    /// Puts together the first `count` tombstones of a part of `rows` rows, without their order. Each block comes from the first
+    /// piece that has it.
+    pub(super) fn joined(pieces: &[Self], count: u32, rows: u32) -> Result<Self> {
+        let mut blocks = Vec::from_iter((0..rows.div_ceil(BLOCK_ROWS)).map(|_| None));
+        for piece in pieces {
+            if piece.count != count {
+                return Err(Error::corrupt(format!("{} tombstones stand for {count}", piece.count)));
+            }
+            let history = &mut *piece.history.lock();
+            for (index, block) in blocks.iter_mut().enumerate().filter(|(_, block)| block.is_none()) {
+                *block = match history.blocks.get_mut(index) {
+                    Some(own) => own.as_mut().map(|own| own.between(count, count)).transpose()?,
+                    None => Some(BlockTombstones::default()),
+                };
+            }
+        }
+        TombstoneHistory { base: count, count, blocks }.checked().map(Self::of_history)
+    }
+
+    /// About the memory that a file's tombstones take, if one node has all its blocks.
+    pub(crate) fn estimated_bytes(rows: u32, dead: u32, published: u32) -> u64 {
+        let masks = rows.div_ceil(BLOCK_ROWS).min(dead) as usize * BLOCK_WORDS * size_of::<u64>();
+        (masks + dead.saturating_sub(published) as usize * size_of::<(u32, u16)>()) as u64
     }
 
     /// Returns this prefix followed by tombstones for `positions`, in a part of `rows` rows.
@@ -90,14 +125,16 @@ impl TombstonePrefix {
         let history = &mut *self.history.lock();
         assert!(self.count <= history.count, "a prefix is never longer than the history that it shares");
         let blocks = history.blocks.len().max(rows.div_ceil(BLOCK_ROWS) as usize);
-        history.blocks.resize_with(blocks, BlockTombstones::default);
+        history.blocks.resize_with(blocks, || Some(BlockTombstones::default()));
         // Another query may have brought some of them already.
         for &position in positions.iter().skip((history.count - self.count) as usize) {
             let (block, row) = place(position, rows)?;
-            history.blocks[block].tombstones.push((history.count, row));
+            if let Some(block) = &mut history.blocks[block] {
+                block.tombstones.push((history.count, row));
+            }
             history.count += 1;
         }
-        let size_bytes = history.blocks.iter().map(BlockTombstones::size_bytes).sum();
+        let size_bytes = history.size_bytes();
         Ok(Self { count: self.count + positions.len() as u32, history: self.history.clone(), size_bytes })
     }
 
@@ -108,26 +145,154 @@ impl TombstonePrefix {
         is_in_reach.then(|| Self { count, ..self.clone() })
     }
 
-    /// Returns the same tombstones as a bitmap would give them, which is all that a peer borrows.
-    pub(super) fn without_order(&self) -> Result<Self> {
-        let blocks = self.history.lock().blocks.len() as u32;
-        let words = |mask: LiveMask| mask.live.inner().typed_data().to_vec();
-        let masks = (0..blocks).map(|block| Ok(self.mask(block, BLOCK_ROWS)?.map(words)));
-        Ok(Self::of_masks(masks.collect::<Result<_>>()?))
+    /// Whether it has all of these blocks.
+    pub fn has(&self, blocks: impl IntoIterator<Item = u32>) -> bool {
+        let history = self.history.lock();
+        blocks.into_iter().all(|block| !matches!(history.blocks.get(block as usize), Some(None)))
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
+        self.history.lock().blocks.iter().all(Option::is_some)
+    }
+
+    /// Returns the same tombstones of some blocks as a bitmap would give them, which is all that a peer borrows.
+    pub(super) fn without_order(&self, keep: impl Fn(u32) -> bool) -> Result<Self> {
+        let mut history = self.history.lock().between(self.count, self.count, |block, _| keep(block))?;
+        history.blocks.iter_mut().flatten().for_each(|block| block.idle_sweeps = None);
+        Ok(Self::of_history(history))
+    }
+
+    /// Counts one more sweep, and returns the fewest that any block has gone unread for.
+    pub(super) fn note_sweep(&self) -> Option<u8> {
+        let mut history = self.history.lock();
+        let counts = history.blocks.iter_mut().flatten().filter_map(|block| block.idle_sweeps.as_mut());
+        counts.fold(None, |fewest, sweeps| {
+            *sweeps = sweeps.saturating_add(1);
+            Some(fewest.unwrap_or(u8::MAX).min(*sweeps))
+        })
+    }
+
+    /// Returns the same prefix without the order of its first `base` tombstones, and with only the blocks to `keep`, which is told
+    /// for how many sweeps each has gone unread. It is `None` if that would free nothing. Other prefixes are not affected.
+    pub(super) fn trimmed(&self, base: u32, keep: impl Fn(u32, Option<u8>) -> bool) -> Result<Option<Self>> {
+        let mut history = self.history.lock();
+        let base = base.clamp(history.base, self.count);
+        let keeps_all =
+            (0..).zip(&history.blocks).all(|(at, it)| it.as_ref().is_none_or(|it| keep(at, it.idle_sweeps)));
+        if base == history.base && keeps_all {
+            return Ok(None);
+        }
+        Ok(Some(Self::of_history(history.between(base, self.count, keep)?)))
     }
 
     /// Returns the mask of a block of `rows` rows, or `None` if all of them are live.
     pub fn mask(&self, block: u32, rows: u32) -> Result<Option<LiveMask>> {
         let mut history = self.history.lock();
-        let Some(block) = history.blocks.get_mut(block as usize) else { return Ok(None) };
+        let Some(block) = history.read_block(block)? else { return Ok(None) };
         block.bring_to(self.count)?;
         let dead = block.dead_in_bitmap + block.applied as u32;
         let mask = block.mask.clone().filter(|_| dead > 0);
         Ok(mask.map(|mask| LiveMask { live: BooleanBuffer::new(mask, 0, rows as usize), dead }))
     }
+
+    /// The rising positions in these rising blocks whose rows are dead here, and live in a prefix of the same part that is no longer.
+    /// It costs what has died between the two, unless the order of that has been trimmed.
+    pub fn died_since(&self, earlier: &Self, blocks: impl Iterator<Item = u32>) -> Result<Vec<u32>> {
+        assert!(earlier.count <= self.count, "rows only die");
+        let mut positions = Vec::new();
+        let mut history = self.history.lock();
+        if history.base > earlier.count {
+            drop(history);
+            for block in blocks {
+                let Some(now) = self.mask(block, BLOCK_ROWS)? else { continue };
+                let died = !&now.live;
+                let died = earlier.mask(block, BLOCK_ROWS)?.map_or(died.clone(), |then| &then.live & &died);
+                positions.extend(died.set_indices_u32().map(|row| block * BLOCK_ROWS + row));
+            }
+            return Ok(positions);
+        }
+        for block in blocks {
+            let Some(kept) = history.read_block(block)? else { break };
+            if earlier.count < self.count {
+                let start = positions.len();
+                let since = kept.tombstones.iter().rev().take_while(|&&(number, _)| number >= earlier.count);
+                let between = since.filter(|&&(number, _)| number < self.count);
+                positions.extend(between.map(|&(_, row)| block * BLOCK_ROWS + u32::from(row)));
+                positions[start..].sort_unstable();
+            }
+        }
+        match positions.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => Err(Error::corrupt(format!("row {} has two tombstones", pair[0]))),
+            None => Ok(positions),
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+}
+
+impl TombstoneHistory {
+    /// Notes that a block is in use. It is `None` if no row has died in it, or in any later one.
+    fn read_block(&mut self, block: u32) -> Result<Option<&mut BlockTombstones>> {
+        let Some(kept) = self.blocks.get_mut(block as usize) else { return Ok(None) };
+        let kept =
+            kept.as_mut().ok_or_else(|| Error::internal(format!("the tombstones of block {block} are lacking")))?;
+        kept.idle_sweeps = Some(0);
+        Ok(Some(kept))
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| block.as_ref().map_or(size_of_val(block), BlockTombstones::size_bytes)).sum()
+    }
+
+    /// A history of some of its blocks, that starts from `base` and ends at `count`.
+    fn between(&mut self, base: u32, count: u32, keep: impl Fn(u32, Option<u8>) -> bool) -> Result<Self> {
+        assert!(self.base <= base && base <= count && count <= self.count, "a history can only be cut shorter");
+        let blocks = (0..).zip(&mut self.blocks).map(|(index, block)| {
+            block.as_mut().filter(|block| keep(index, block.idle_sweeps)).map(|it| it.between(base, count)).transpose()
+        });
+        Ok(Self { base, count, blocks: blocks.collect::<Result<_>>()? })
+    }
+
+    /// Refuses blocks that came from elsewhere, unless they add up.
+    fn checked(self) -> Result<Self> {
+        let kept = || self.blocks.iter().flatten();
+        let in_masks: u64 = kept().map(|block| u64::from(block.dead_in_bitmap)).sum();
+        let in_order: u64 = kept().map(|block| block.tombstones.len() as u64).sum();
+        let is_whole = kept().count() == self.blocks.len();
+        let adds_up = |found: u64, all: u32| found == u64::from(all) || !is_whole && found < u64::from(all);
+        let is_in_order = |block: &BlockTombstones| {
+            block.tombstones.is_sorted_by(|a, b| a.0 < b.0)
+                && block.tombstones.iter().all(|(number, _)| (self.base..self.count).contains(number))
+        };
+        let is_sound = self.base <= self.count
+            && adds_up(in_masks, self.base)
+            && adds_up(in_order, self.count - self.base)
+            && kept().all(is_in_order);
+        if is_sound { Ok(self) } else { Err(Error::corrupt("the tombstones of a part's blocks do not add up")) }
+    }
 }
 
 impl BlockTombstones {
+    fn of_mask(mask: Option<Vec<u64>>) -> Self {
+        let dead_in_bitmap = mask.iter().flatten().map(|word| word.count_zeros()).sum();
+        Self { dead_in_bitmap, mask: mask.map(Buffer::from_vec), ..Self::default() }
+    }
+
+    /// The same block with the part's first `base` tombstones in its bitmap, and none after the first `count`.
+    fn between(&mut self, base: u32, count: u32) -> Result<Self> {
+        self.bring_to(count)?;
+        let before = self.tombstones.partition_point(|&(number, _)| number < base);
+        Ok(Self {
+            tombstones: self.tombstones[before..self.applied].to_vec(),
+            mask: self.mask.clone(),
+            applied: self.applied - before,
+            dead_in_bitmap: self.dead_in_bitmap + before as u32,
+            idle_sweeps: self.idle_sweeps,
+        })
+    }
+
     /// Its size in memory, including a mask that has yet to be built.
     fn size_bytes(&self) -> usize {
         let mask_words = if self.mask.is_some() || !self.tombstones.is_empty() { BLOCK_WORDS } else { 0 };
@@ -183,126 +348,4 @@ fn flip(words: &mut [u64], row: u16, was_live: bool) -> Result<()> {
     }
     *word ^= bit;
     Ok(())
-}
-
-/// Tombstones as the disk cache holds them and peers lend them. They keep their order, so that after a time on disk they
-/// still serve the snapshots that they served before.
-#[derive(Serialize, Deserialize)]
-pub(super) struct StoredTombstones {
-    /// The bitmap, as one mask for each block.
-    masks: Result<Vec<Option<Vec<u64>>>>,
-    /// The positions of the tombstones that follow it.
-    tail: Vec<u32>,
-}
-
-impl From<&TombstonePrefix> for StoredTombstones {
-    fn from(tombstones: &TombstonePrefix) -> Self {
-        let history = tombstones.history.lock();
-        let mut tail = vec![0; (tombstones.count - history.base) as usize];
-        for (index, block) in (0..).zip(&history.blocks) {
-            for &(number, row) in block.tombstones.iter().take_while(|(number, _)| *number < tombstones.count) {
-                tail[(number - history.base) as usize] = index * BLOCK_ROWS + u32::from(row);
-            }
-        }
-        // The masks are wound back on copies, because queries want them where they are.
-        let of_bitmap = |block: &BlockTombstones| {
-            let Some(mask) = block.mask.as_ref().filter(|_| block.dead_in_bitmap > 0) else { return Ok(None) };
-            let mut words = mask.typed_data().to_vec();
-            block.tombstones[..block.applied].iter().try_for_each(|&(_, row)| flip(&mut words, row, false))?;
-            Ok(Some(words))
-        };
-        Self { masks: history.blocks.iter().map(of_bitmap).collect(), tail }
-    }
-}
-
-impl TryFrom<StoredTombstones> for TombstonePrefix {
-    type Error = Error;
-
-    fn try_from(StoredTombstones { masks, tail }: StoredTombstones) -> Result<Self> {
-        let masks = masks?;
-        if masks.iter().flatten().any(|mask| mask.len() != BLOCK_WORDS) {
-            return Err(Error::corrupt("a mask of tombstones does not cover one block"));
-        }
-        let rows = (masks.len() as u32).saturating_mul(BLOCK_ROWS);
-        Self::of_masks(masks).extended(&tail, rows)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use itertools::Itertools;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    const ROWS: u32 = 2 * BLOCK_ROWS + 100;
-
-    #[test]
-    fn a_short_mask_from_a_peer_is_refused() {
-        let stored = StoredTombstones { masks: Ok(vec![Some(vec![0])]), tail: Vec::new() };
-        assert!(TombstonePrefix::try_from(stored).is_err());
-    }
-
-    fn masks(tombstones: &TombstonePrefix) -> Vec<Option<LiveMask>> {
-        (0..3).map(|block| tombstones.mask(block, BLOCK_ROWS).unwrap()).collect()
-    }
-
-    fn dead_rows(masks: &[Option<LiveMask>]) -> Vec<u32> {
-        let mut rows = Vec::new();
-        for (block, LiveMask { live, dead }) in
-            (0..).zip(masks).filter_map(|(block, mask)| Some((block, mask.as_ref()?)))
-        {
-            assert_eq!(live.count_set_bits() as u32 + dead, BLOCK_ROWS);
-            rows.extend((!live).set_indices_u32().map(|row| block * BLOCK_ROWS + row));
-        }
-        rows
-    }
-
-    proptest! {
-        #[test]
-        fn every_count_from_the_bitmap_on_is_a_prefix(
-            order in prop::collection::vec(0..ROWS, 5..40),
-            steps in prop::collection::vec((any::<prop::sample::Index>(), 0_usize..9), 1..20),
-            counts in prop::collection::vec(0_u32..40, 1..20),
-        ) {
-            let order = Vec::from_iter(order.into_iter().unique());
-            let first = |count: u32| Vec::from_iter(order[..count as usize].iter().copied().sorted());
-            let mut kept = vec![TombstonePrefix::from_bitmap(order[..2].iter().copied(), ROWS).unwrap()];
-            // Any prefix may be extended, not only the longest.
-            for (which, more) in steps {
-                let next = Vec::from_iter(order[which.get(&kept).count as usize..].iter().copied().take(more));
-                kept.push(which.get(&kept).extended(&next, ROWS).unwrap());
-            }
-            let mut held = Vec::new();
-            for (tombstones, &count) in kept.iter().cartesian_product(&counts) {
-                let served = tombstones.first(count);
-                prop_assert_eq!(served.is_some(), (2..=tombstones.count).contains(&count));
-                let Some(served) = served else { continue };
-                let from_disk = TombstonePrefix::try_from(StoredTombstones::from(&served)).unwrap();
-                prop_assert_eq!(from_disk.count, count);
-                for earlier in [count, 2, count / 2 + 1] {
-                    prop_assert_eq!(dead_rows(&masks(&from_disk.first(earlier).unwrap())), first(earlier));
-                }
-                let flattened = served.without_order().unwrap();
-                prop_assert_eq!((flattened.count, dead_rows(&masks(&flattened))), (count, first(count)));
-                prop_assert_eq!(dead_rows(&masks(&served)), first(count));
-                held.extend((count % 3 == 0).then(|| (count, masks(&served))));
-            }
-            // Queries were still reading these, so nothing since may have changed them.
-            for (count, masks) in held {
-                prop_assert_eq!(dead_rows(&masks), first(count));
-            }
-        }
-    }
-
-    #[test]
-    fn a_tombstone_that_would_spoil_the_count_is_refused() {
-        let is_refused = |next: &[u32]| {
-            let before = TombstonePrefix::from_bitmap([3], 10).unwrap();
-            let outcome = before.extended(next, 10).and_then(|after| after.mask(0, 10));
-            assert_eq!(dead_rows(&masks(&before)), [3]);
-            outcome.is_err()
-        };
-        assert_eq!([&[9][..], &[3], &[4, 4], &[10]].map(is_refused), [false, true, true, true]);
-    }
 }

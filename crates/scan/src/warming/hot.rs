@@ -11,6 +11,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, ColumnStats, File, Heat, Pool, SCAN_HEAT, SortKeyRange, Table, TableHeat};
 use silt_core::{Column, ColumnId, Datum, TableId, Value};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::leaf::SMALL_TABLE_ROWS;
 use crate::reader::{BlockId, newest_value};
@@ -37,6 +38,7 @@ pub(super) struct HotTable {
 pub(super) struct HotColumns {
     pub heat: u64,
     pub columns: Arc<[Column]>,
+    pub hash_of_columns: u64,
 }
 
 impl HotTable {
@@ -116,8 +118,9 @@ impl HotTable {
             let mut sum = Heat::default();
             overlapping().for_each(|index| sum.add(&ranges[index].1));
             let is_hot = |column: &&Column| sum.columns.get(&column.id) >= Some(&self.min_heat);
-            let columns = self.table.schema.columns.iter().filter(is_hot).cloned().collect();
-            (sum.rows >= self.min_heat).then_some(HotColumns { heat: sum.rows, columns })
+            let columns: Arc<[_]> = self.table.schema.columns.iter().filter(is_hot).cloned().collect();
+            let hash_of_columns = columns.iter().fold(0, |hash, it| xxh3_64_with_seed(&it.id.0.to_le_bytes(), hash));
+            (sum.rows >= self.min_heat).then_some(HotColumns { heat: sum.rows, columns, hash_of_columns })
         };
         assert!(ranges.len() <= 64, "the heat map has fewer ranges for a table than a mask has bits");
         self.known.lock().entry(overlapping().map(|index| 1 << index).sum()).or_insert_with(sum).clone()
@@ -126,5 +129,5 @@ impl HotTable {
 
 pub(super) fn is_big(catalog: &Catalog, table: &Table) -> bool {
     let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values());
-    files.map(|file| u64::from(file.rows)).sum::<u64>() > SMALL_TABLE_ROWS
+    files.map(|file| u64::from(file.rows - file.published_dead())).sum::<u64>() > SMALL_TABLE_ROWS
 }

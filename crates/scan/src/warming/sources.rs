@@ -190,11 +190,19 @@ impl<'a> Fetcher<'a> {
         self.context.peek_footer(part).await
     }
 
-    /// Loads the tombstones of a part whose delete bitmap is not cached, from the holders of `block` if they have it.
-    pub async fn bitmap(&self, part: &Arc<Part>, block: u32, is_big: bool) -> Result<()> {
-        let copy = |peer: Arc<Member>| async move { self.context.copy_bitmap(&peer, part).await };
-        if !self.copy_metadata(part, block, is_big, copy).await {
-            unless_corrupt(self.context.after_turn().await.tombstones(std::slice::from_ref(part)).await)?;
+    /// Loads the tombstones of those blocks of a part for which its delete bitmap is not cached, from their holders if they have them.
+    pub async fn bitmap(&self, part: &Arc<Part>, blocks: &[u32], is_big: bool) -> Result<()> {
+        let pieces = self.context.bitmap_pieces(part, blocks);
+        while let Some(&block) = pieces.lacking().first() {
+            let pieces = &pieces;
+            let copy = |peer: Arc<Member>| async move { pieces.copy(&peer, block).await };
+            if !self.copy_metadata(part, block, is_big, copy).await {
+                break;
+            }
+        }
+        if !(pieces.lacking().is_empty() && pieces.keep()) {
+            let (context, parts) = (self.context.after_turn().await, std::slice::from_ref(part));
+            unless_corrupt(context.catch_up(parts, &|_, held| held.has(blocks.iter().copied()), &[]).await)?;
         }
         Ok(())
     }

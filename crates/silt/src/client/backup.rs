@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use silt_core::KeyHash;
 use silt_history::snapshots::Borrower;
-use silt_history::{Backup, BackupSource, ObjectTransfer, Pruned};
+use silt_history::{Backup, BackupSource, DAYS_SPARED, ObjectTransfer, Pruned};
 use silt_host::Cores;
 
 use super::lent_snapshot::ClusterAccess;
@@ -43,6 +43,7 @@ impl BackupOptions {
             let source = BackupSource {
                 store: &snapshot.store,
                 home: snapshot.home,
+                runs: self.cluster.log_runs().await?,
                 checkpoint: &snapshot.checkpoint,
                 takes_over: self.take_over,
             };
@@ -65,8 +66,14 @@ impl BackupOptions {
                 );
             }
             let pruned = backup.prune(&new).await.context("the older snapshots were not dropped")?;
-            if let Some(Pruned { dropped, spared }) = pruned {
+            if let Some(Pruned { dropped, spared, unlinked }) = pruned {
                 println!("Older snapshots dropped: {dropped}.");
+                if unlinked > 0 {
+                    println!(
+                        "Kept for up to {DAYS_SPARED} days: {unlinked} more, because every log node has restarted since, and this \
+                         cluster may be an image of the one that made them. --take-over drops them now."
+                    );
+                }
                 if spared > 0 {
                     eprintln!(
                         "warning: {spared} more were kept, because another copy of this cluster made them. If that one is gone \

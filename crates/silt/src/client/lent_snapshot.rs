@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use silt_core::Lsn;
 use silt_core::catalog::Checkpoint;
-use silt_history::Home;
+use silt_history::{Home, RunIds};
 use silt_store::Store;
 use tokio_postgres::{Client, Row};
 
@@ -91,6 +91,14 @@ impl ClusterAccess {
         match client.batch_execute(&format!("CREATE SNAPSHOT {} {LENT}", quoted(name, '"'))).await {
             Err(error) if error.code() == Some(&tokio_postgres::error::SqlState::DUPLICATE_OBJECT) => Ok(None),
             outcome => outcome.map(Some).map_err(explain),
+        }
+    }
+
+    /// A cluster of an older build has none, and is refused once its snapshot has shown which build that is.
+    pub async fn log_runs(&self) -> Result<RunIds> {
+        match self.connection.connect().await?.query("SELECT run FROM silt.log_runs", &[]).await {
+            Err(error) if error.code() == Some(&tokio_postgres::error::SqlState::UNDEFINED_TABLE) => Ok(RunIds::new()),
+            rows => Ok(rows.map_err(explain)?.iter().map(|row| row.get::<_, i64>(0) as u64).collect()),
         }
     }
 

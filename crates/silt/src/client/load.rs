@@ -1,4 +1,4 @@
-//! `silt load`: upserts files into a table, in one commit.
+//! `silt load`: upserts files into a table in one commit, or appends several locations in one commit each.
 //!
 //! A location in a bucket is loaded by the cluster itself, with `COPY … FROM 's3://…'`, while a second connection watches
 //! `silt.loads`. Local files are [sent](super::upload) to it, all in one transaction.
@@ -25,7 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const EXAMPLES: &str = "\
 Examples:
   silt load --dir ./cluster orders orders.csv --create --key order_id
-  silt load --dir ./cluster orders s3://imports/orders/";
+  silt load --dir ./cluster orders s3://imports/orders/
+  silt load --dir ./cluster orders s3://imports/orders/day={01..31}/ --append --resume january";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -50,6 +51,12 @@ pub struct LoadOptions {
     /// Read only these columns, and ignore the files' others [default: all, and the table must have them]
     #[arg(long, value_name = "COLUMN,…", value_delimiter = ',', conflicts_with = "create")]
     columns: Vec<String>,
+    /// Bulk load each of one or more s3:// locations in a commit of its own, even if the table has rows. Their keys must be new
+    #[arg(long)]
+    append: bool,
+    /// Remember under this name which locations have been appended, and pass over those
+    #[arg(long, value_name = "NAME", requires = "append")]
+    resume: Option<String>,
     #[command(flatten)]
     reading: ReadingOptions,
     #[command(flatten)]
@@ -62,6 +69,8 @@ struct SettledLoad<'a> {
     client: &'a Client,
     format: FileFormat,
     charset: Charset,
+    /// The source whose first transaction it is, so that it takes effect only once.
+    source: Option<String>,
 }
 
 enum LoadInput {
@@ -106,7 +115,19 @@ impl LoadInput {
 
 impl LoadOptions {
     pub async fn run(self) -> Result<()> {
-        let input = LoadInput::of(&self.sources)?;
+        if !self.append {
+            return self.load(LoadInput::of(&self.sources)?, self.create).await;
+        }
+        ensure!(self.sources.iter().all(|source| source.contains("://")), "--append takes only locations in a bucket");
+        let inputs = self.sources.chunks(1).map(LoadInput::of).collect::<Result<Vec<_>>>()?;
+        for (number, (input, source)) in inputs.into_iter().zip(&self.sources).enumerate() {
+            println!("{source}");
+            self.load(input, self.create && number == 0).await?;
+        }
+        Ok(())
+    }
+
+    async fn load(&self, input: LoadInput, creates: bool) -> Result<()> {
         let name = input.name();
         let is_prefix = matches!(input, LoadInput::Bucket { .. });
         let format = self.format.or(FileFormat::of_name(&name)).or(is_prefix.then_some(FileFormat::Parquet));
@@ -114,8 +135,16 @@ impl LoadOptions {
         let charset = self.reading.charset()?;
 
         let client = self.connection.connect().await?;
-        let load = SettledLoad { command: &self, client: &client, format, charset };
-        let creation = if self.create { Some(load.creation(&input).await?) } else { None };
+        let source = self.resume.as_ref().map(|resume| format!("{resume} {name}"));
+        if let Some(source) = &source {
+            let known = "SELECT 1 FROM silt.sources WHERE name = $1 AND role = current_user";
+            if !client.query(known, &[source]).await.map_err(explain)?.is_empty() {
+                println!("It has been loaded already.");
+                return Ok(());
+            }
+        }
+        let load = SettledLoad { command: self, client: &client, format, charset, source };
+        let creation = if creates { Some(load.creation(&input).await?) } else { None };
         let began = Instant::now();
         let loading = async {
             match &input {
@@ -169,6 +198,15 @@ impl SettledLoad<'_> {
         self.client.execute(sql, &[]).await.map_err(explain)
     }
 
+    async fn execute_once(&self, sql: &str) -> Result<u64> {
+        let Some(source) = &self.source else { return self.execute(sql).await };
+        let begin = format!("BEGIN; SET LOCAL silt.source = {}; SET LOCAL silt.sequence = 1", quoted(source, '\''));
+        self.client.batch_execute(&begin).await.map_err(explain)?;
+        let rows = self.execute(sql).await;
+        let ended = self.execute(if rows.is_ok() { "COMMIT" } else { "ROLLBACK" }).await;
+        rows.and_then(|rows| ended.map(|_| rows))
+    }
+
     /// The table is made in a commit of its own, because only a table that exists can be bulk loaded.
     async fn load_bucket(&self, location: &BucketLocation, is_folder: bool, creation: Option<String>) -> Result<u64> {
         let LoadOptions { table, key, .. } = self.command;
@@ -192,11 +230,12 @@ impl SettledLoad<'_> {
         let LoadOptions { table, columns, reading, .. } = self.command;
         let format = self.format.to_possible_value().expect("no format is hidden");
         let (list, options) = (column_list(columns), reading.for_copy(self.format));
-        let sql = format!("COPY {table} {list} FROM {url} (FORMAT {}, {options})", format.get_name());
+        let append = if self.command.append { "APPEND, " } else { "" };
+        let sql = format!("COPY {table} {list} FROM {url} ({append}FORMAT {}, {options})", format.get_name());
         let watcher = self.command.connection.connect().await?;
         let earlier = watcher.query_one("SELECT coalesce(max(load), 0) FROM silt.loads", &[]).await.map_err(explain)?;
         tokio::select! {
-            rows = self.execute(&sql) => rows,
+            rows = self.execute_once(&sql) => rows,
             never = self.watch(&watcher, earlier.get(0)) => match never {},
         }
     }

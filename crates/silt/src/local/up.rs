@@ -276,6 +276,7 @@ async fn check_store(plan: &ClusterSpec) -> Result<()> {
     }
     let checking = async {
         let store = Store::open_with(&plan.store, &plan.store_variables)?;
+        store.check_kind()?;
         match store.check().await {
             Err(problem @ StoreProblem::Silent) => {
                 eprintln!("waiting for {}: {problem}", plan.store);

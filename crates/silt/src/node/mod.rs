@@ -31,7 +31,11 @@ const DISK_THREADS: usize = 8;
 pub fn thread_counts(options: &NodeOptions) -> ThreadCounts {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     match options.role {
-        Role::Log => ThreadCounts { asynchronous: Some(options.memory().cores()), blocking: None },
+        // Bad settings are reported once the runtime runs.
+        Role::Log => {
+            let threads = options.settings().map_or(1, |settings| settings.log.threads);
+            ThreadCounts { asynchronous: Some(threads.clamp(1, options.memory().cores().max(1))), blocking: None }
+        }
         // Its async threads only carry messages. More would wake one another, and each would keep memory.
         Role::Delta => ThreadCounts { asynchronous: Some((cores / 8).max(4).min(cores)), blocking: None },
         Role::Query => ThreadCounts { asynchronous: Some(options.memory().cores()), blocking: Some(DISK_THREADS) },
@@ -73,6 +77,7 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
     tracing::info!(name = %member.name, rpc = member.rpc, http = member.http, sql = member.sql, "starting");
     let store =
         Store::open(&options.store).with_context(|| options.store.clone())?.with_settings(settings.store.clone());
+    store.check_kind().with_context(|| format!("cannot use {}", options.store))?;
     let vitals = Vitals::new(member.name.clone(), Some(store.clone()));
     let http = http::serve(sockets.http, vitals.clone(), settings.clone())?;
     if let Some(place) = options.restore_from.as_ref().filter(|_| options.role == Role::Log) {

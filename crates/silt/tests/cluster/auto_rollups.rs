@@ -77,7 +77,8 @@ async fn a_shape_that_recurs_gets_a_rollup_which_hinders_no_ddl() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollup_that_is_no_longer_used_is_dropped() {
     let (_cluster, client) = with_table(",engine.max_rollup_idle_time=20s").await;
-    ask_until_used(&client, "auto_0").await;
+    // A pause of this client may let one lapse, and then the next has another name.
+    ask_until_planned(&client, tile, " is used").await;
     await_none(&client).await;
 }
 
@@ -108,6 +109,20 @@ async fn a_sum_of_a_nullable_column_gets_a_rollup() {
         (rows(&client, LISTED).await == ["auto_0|trips|ready|t"]).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_takes_in_no_sum_that_was_asked_for_only_once() {
+    let (_cluster, client) = with_table("").await;
+    let sum_of = |factor: usize| format!("SELECT kind, sum(rider::bigint * {factor}) FROM trips GROUP BY 1 ORDER BY 1");
+    for factor in 10..20 {
+        rows(&client, &sum_of(factor)).await;
+    }
+    ask_until_planned(&client, |_| sum_of(2), "Rollup auto_0 is used").await;
+    for factor in 10..20 {
+        let plan = rows(&client, &format!("EXPLAIN {}", sum_of(factor))).await.join("\n");
+        assert!(!plan.contains("is used"), "{plan}");
+    }
 }
 
 /// Asks a query, and checks it against a scan, until its plan has this text. Returns that plan.
@@ -149,7 +164,7 @@ async fn a_maximum_of_many_values_gets_a_threshold() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollup_reaches_back_only_as_far_as_its_queries_and_moves_on_with_them() {
     // With so little memory, no size is negligible.
-    let (cluster, client) = with_table(",engine.max_rollup_idle_time=30s,engine.rollup_bytes=8MiB").await;
+    let (_cluster, client) = with_table(",engine.rollup_bytes=8MiB").await;
     let append = async |ids: &str| {
         let values = "g, to_timestamp_micros(g * 1000000), g % 9, g % 4, g % 23";
         rows_with_retry(&client, &format!("INSERT INTO trips SELECT {values} FROM generate_series({ids}::bigint) g"))
@@ -170,20 +185,22 @@ async fn a_rollup_reaches_back_only_as_far_as_its_queries_and_moves_on_with_them
     ask_until_planned(&client, |round| since(6, round), "Rollup auto_0 is used").await;
     assert!(start().await.starts_with("Rollup auto_0 is used from 1970-01-06 00:00:00"), "{}", start().await);
 
-    // Unused, it would be dropped if the rows were slow to be written.
-    let reader = cluster.client(0).await;
-    let keep_asking = async {
-        loop {
-            rows(&reader, &since(11, 0)).await;
-            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
-        }
-    };
-    tokio::select! {
-        () = append("900001, 1400000") => {}
-        () = keep_asking => {}
-    }
+    append("900001, 1400000").await;
     ask_until_planned(&client, |round| since(12, round), "Rollup auto_1 is used").await;
     eventually("the old one to go", async || (rows(&client, LISTED).await.len() == 1).then_some(())).await;
     assert!(start().await.starts_with("Rollup auto_1 is used from 1970-01-11"), "{}", start().await);
     ask_until_planned(&client, |round| since(10, round), "Edge of trips").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_that_saves_less_than_its_upkeep_is_dropped_before_its_lease_ends() {
+    // So a few changes cost as much as millions would. They begin only once the rollup has been made.
+    let (_cluster, client) = with_table(",engine.min_rollup_gain_ratio=10000").await;
+    let sql = "SELECT kind, sum(rider) FROM trips GROUP BY 1 ORDER BY 1";
+    ask_until_planned(&client, |_| sql.to_owned(), "Rollup auto_0 is used").await;
+    eventually("the rollup to be dropped", async || {
+        rows_with_retry(&client, "UPDATE trips SET rider = rider + 1 WHERE id <= 100").await;
+        rows(&client, "SELECT name FROM silt.rollups WHERE name = 'auto_0'").await.is_empty().then_some(())
+    })
+    .await;
 }

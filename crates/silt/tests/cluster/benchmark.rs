@@ -32,6 +32,8 @@ async fn every_answer_of_the_smoke_run_is_right() {
     assert_eq!(report["rules"][0]["passed"], true, "{printed}");
     assert!(report["answers_checked"].as_u64().unwrap() > 100, "{printed}");
     assert!(report["changes_per_second"].as_f64().unwrap() > 0.0, "{printed}");
+    assert!(report["cpu_us_a_change"]["roles"]["query"].as_f64().unwrap() > 0.0, "{printed}");
+    assert!(report["cpu_ms_a_dashboard"]["total"].is_f64(), "{printed}");
     // A busy machine may make a client try again, or give up waiting. Any other error is a refusal of good SQL.
     let is_transient = |what: &String| ["40001", "40003", "53000", "08006"].iter().any(|code| what.ends_with(code));
     assert!(report["errors"].as_object().unwrap().keys().all(is_transient), "{printed}");
@@ -88,6 +90,16 @@ async fn every_answer_that_viewers_get_from_declared_views_is_right() {
 #[tokio::test]
 async fn every_answer_from_declared_views_is_right_while_all_query_nodes_are_replaced() {
     let verdicts = tiny_side_run("--run=model --views --measure=12 --dashboards=1").await;
+    assert_eq!(verdicts.iter().filter(|(name, _)| name.starts_with("Dashboard p99")).count(), 3);
+}
+
+#[tokio::test]
+async fn every_answer_of_a_table_that_was_bulk_loaded_and_aged_is_right() {
+    // Folds and compactions would rewrite the whole of so small a table, and leave no dead row.
+    let options = "--run=model --bulk-load --views --measure=12 --dashboards=1 \
+        -- --set=fold.small_tablet_bytes=0,fold.min_file_bytes=64KiB,fold.fan_in=100";
+    let verdicts = tiny_side_run(options).await;
+    assert!(verdicts.contains(&("A seventh of the stored orders are dead".to_owned(), true)));
     assert_eq!(verdicts.iter().filter(|(name, _)| name.starts_with("Dashboard p99")).count(), 3);
 }
 

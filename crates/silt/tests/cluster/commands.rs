@@ -47,6 +47,16 @@ async fn up_starts_every_role_and_down_stops_them() {
 }
 
 #[tokio::test]
+async fn up_succeeds_although_nobody_reads_what_it_prints() {
+    let cluster = Cluster::prepare(&[]).await;
+    let (_, unread) = std::io::pipe().unwrap();
+    let mut up = harness::silt_command();
+    up.args(["up", &format!("--port={}", cluster.port), "--dir"]).arg(&cluster.dir).kill_on_drop(true);
+    let output = up.stdin(Stdio::null()).stdout(unread).stderr(Stdio::piped()).spawn().unwrap().wait_with_output();
+    harness::check(&tokio::time::timeout(harness::PATIENCE, output).await.unwrap().unwrap(), true, "");
+}
+
+#[tokio::test]
 async fn start_needs_neither_a_folder_nor_a_quorum() {
     let cluster = Cluster::start().await;
     rows(&cluster.client(0).await, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)").await;

@@ -8,7 +8,7 @@ use datafusion::arrow::array::{Int64Array, StringArray};
 use tokio_postgres::{Client, NoTls};
 
 use crate::bucket::{Bucket, TINY_LOADS, parquet, use_endpoint};
-use crate::harness::{Cluster, connect, error_code, eventually, rows, try_rows};
+use crate::harness::{Cluster, connect, error_code, eventually, rows, rows_with_retry, try_rows};
 
 const FORMATS: [&str; 3] = ["parquet", "csv", "json"];
 
@@ -86,6 +86,66 @@ async fn await_tidy(bucket: &Bucket, client: &Client) {
             .then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn appends_keep_the_table_refuse_its_keys_and_resume() {
+    let (bucket, cluster) = Bucket::with_cluster(&[TINY_LOADS, "--set=fold.checkpoint_interval=700ms"]).await;
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    // The keys of the days interleave, and the third has a bad row.
+    let day = |day: i64| String::from_iter((0..500).map(|n| format!("{},1,day {day}\n", 4 * n + day)));
+    for (number, text) in [(1, day(1)), (2, day(2)), (3, day(3) + "x,1,bad\n")] {
+        bucket.put(&format!("data/{number}/a.csv"), text).await;
+    }
+    create(&client, "t", true).await;
+    for sql in [
+        "INSERT INTO t SELECT 4 * n, 5, 'old' FROM generate_series(0, 499) AS numbers (n)",
+        "CREATE MATERIALIZED VIEW days AS SELECT t, count(*) FROM t GROUP BY 1",
+        "CHECKPOINT",
+        "DELETE FROM t WHERE k < 40",
+        "UPDATE t SET t = 'changed', v = 6 WHERE k < 80",
+    ] {
+        rows(&client, sql).await;
+    }
+    let check = async |days: &[&str]| {
+        for sql in ["SELECT * FROM days ORDER BY 1", "SELECT t, count(DISTINCT k + 0) FROM t GROUP BY 1 ORDER BY 1"] {
+            assert_eq!(rows_with_retry(&other, sql).await, [&["changed|10"], days, &["old|480"]].concat());
+        }
+    };
+    check(&[]).await;
+    let locations = [1, 2, 3].map(|day| format!("s3://silt/data/{day}/"));
+    let mut load = vec!["load", "t", "--append", "--resume=days", "--format=csv", "--no-header"];
+    load.extend(locations.iter().map(String::as_str));
+    // A split may come between the table's being found at rest and the load's beginning.
+    let load_until = async |words: &str| {
+        eventually(words, async || {
+            let output = cluster.try_silt(&load).await;
+            let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert!(printed.contains(words) || printed.contains("split during"), "{printed}");
+            printed.contains(words).then_some(printed)
+        })
+        .await
+    };
+    load_until("row 501").await;
+    check(&["day 1|500", "day 2|500"]).await;
+    bucket.put("data/3/a.csv", day(3)).await;
+    assert_eq!(load_until("3/\nLoaded 500").await.matches("loaded already").count(), 2);
+    check(&["day 1|500", "day 2|500", "day 3|500"]).await;
+
+    // A live key, and one that was deleted at a later version.
+    for key in [5, 0] {
+        bucket.put("data/again/a.csv", format!("5000,1,new\n{key},1,new\n")).await;
+        let append = "COPY t FROM 's3://silt/data/again/' (FORMAT csv, APPEND)";
+        let refusal = async || Some(error_code(&client, append).await).filter(|code| code != "40001");
+        assert_eq!(eventually("a refusal", refusal).await, "23505");
+    }
+    rows(&client, "INSERT INTO t VALUES (0, 1, 'too old'), (1, 2, 'day 2'), (2, 2, 'day 1')").await;
+    for node in ["delta-1", "delta-2"] {
+        cluster.kill(node).await;
+        cluster.start_node(node).await;
+    }
+    check(&["day 1|500", "day 2|500", "day 3|500"]).await;
+    assert_eq!(rows_with_retry(&other, "SELECT count(*) FROM t").await, ["1990"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::process::Command;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use futures::SinkExt;
 use futures::future::join_all;
 use tokio_postgres::Client;
 
+use crate::damage::files_in;
 use crate::harness::{Cluster, SILT, eventually, rows, rows_with_retry};
 
 const OPEN_FILES: usize = 1024;
@@ -57,6 +59,53 @@ async fn a_node_holds_more_indexes_than_it_may_open_files() {
     }
     let log = std::fs::read_to_string(cluster.dir.join("delta-1/node.log")).unwrap();
     assert_eq!(log.lines().find(|line| line.contains("Too many open files")), None);
+}
+
+/// No filter is in memory, and every file spans all keys. An upsert that missed its old row would add one to the count.
+#[tokio::test]
+async fn random_keys_are_found_by_a_merged_index_through_damage_a_restart_and_a_vacuum() {
+    const ROWS: u32 = 24_000;
+    let settings = "--set=fold.small_tablet_bytes=0,delta.index_cache_bytes=0";
+    let cluster = Cluster::with(&["--delta-nodes=1", "--query-nodes=1", settings]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    rows(&client, "CREATE TABLE t (k TEXT PRIMARY KEY, n INT)").await;
+    let upsert = |first, last| format!("INSERT INTO t SELECT md5(n::text), n FROM generate_series({first}, {last}) n");
+    for first in (0..ROWS).step_by(2000) {
+        rows(&client, &upsert(first, first + 1999)).await;
+        rows(&client, "CHECKPOINT").await;
+    }
+    let updates = Cell::new(0);
+    let update_until_it_is_used = async || {
+        eventually("the merged index to be used", async || {
+            let before = cluster.metric("delta-1", "silt_delta_merged_index_lookups_total").await;
+            for _ in 0..10 {
+                let first = updates.replace(updates.get() + 1) * 3 % ROWS;
+                rows_with_retry(&client, &upsert(first, first + 2)).await;
+                assert_eq!(rows_with_retry(&client, "SELECT count(*) FROM t").await, [ROWS.to_string()]);
+            }
+            (cluster.metric("delta-1", "silt_delta_merged_index_lookups_total").await >= before + 20.0).then_some(())
+        })
+        .await;
+    };
+    let levels = || {
+        let is_level = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("spill-");
+        Vec::from_iter(files_in(&cluster.dir.join("delta-1")).into_iter().filter(is_level))
+    };
+    update_until_it_is_used().await;
+    for level in levels() {
+        std::fs::write(&level, vec![0; level.metadata().unwrap().len() as usize]).unwrap();
+    }
+    update_until_it_is_used().await;
+    assert_eq!(cluster.metric("delta-1", "silt_delta_tablet_failures_total").await, 0.0);
+    restart_with_few_descriptors(&cluster, "delta-1").await;
+    update_until_it_is_used().await;
+
+    let old = levels();
+    rows(&client, "ALTER SYSTEM SET folding = on").await;
+    rows(&client, "DELETE FROM t WHERE n = 5").await;
+    rows(&client, "VACUUM FULL t").await;
+    eventually("the old levels to go", async || old.iter().all(|level| !level.exists()).then_some(())).await;
 }
 
 const LOADERS: u64 = 2;

@@ -217,7 +217,11 @@ async fn many_busy_tables_share_objects_and_idle_ones_cost_nothing() {
     let bytes_to_start = cluster.metric("query-1", "silt_store_read_bytes_total").await;
     let for_all = |sql: &str| String::from_iter((0..TABLES).map(|table| sql.replace('#', &table.to_string())));
     rows(&client, &for_all("CREATE TABLE t# (k BIGINT PRIMARY KEY, v BIGINT);")).await;
-    let checkpoints = async || cluster.metric(&cluster.leader().await, "silt_checkpoint_seconds_count").await;
+    // The objects are those of every leader, so the checkpoints must be too.
+    let checkpoints = async || {
+        let counts = ["log-1", "log-2", "log-3"].map(|node| cluster.metric(node, "silt_checkpoint_seconds_count"));
+        join_all(counts).await.iter().sum::<f64>()
+    };
     let mut rounds = 0;
     while rounds < 5 || checkpoints().await < 4.0 {
         rounds += 1;

@@ -13,6 +13,8 @@ use crate::bucket::Bucket;
 use crate::harness::{Cluster, error_code, eventually, rows};
 
 const EXPORT: &str = "COPY (SELECT n FROM generate_series(1, 50000) AS s (n)) TO 's3://silt/data/out'";
+const FAILING_EXPORT: &str =
+    "COPY (SELECT n + 0 / (200000 - n) AS n FROM generate_series(1, 200000) AS s (n)) TO 's3://silt/data/out'";
 
 /// A proxy that holds back the requests which have certain words, until it is opened.
 #[derive(Default)]
@@ -112,14 +114,30 @@ async fn a_late_put_of_a_cancelled_export_spares_the_next_export() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_late_claim_of_a_failed_export_does_not_stop_loads_of_the_next_export() {
+    let (gate, bucket, cluster) = Gate::with_cluster(&["PUT /silt/data/out/_EXPORTING"], 1).await;
+    let client = cluster.client(0).await;
+    // The claim is sent again, and the statement returns only once it has deleted that.
+    assert_eq!(error_code(&client, FAILING_EXPORT).await, "22012");
+    rows(&client, EXPORT).await;
+    let (claim, parts) = ("data/out/_EXPORTING".to_owned(), bucket.keys_under("data").await);
+    assert!(!parts.contains(&claim), "{parts:?}");
+    gate.open().await;
+    eventually("the late claim", async || bucket.keys_under("data").await.contains(&claim).then_some(())).await;
+    assert_eq!(rows_exported(&client).await, ["50000"]);
+
+    // The export's own claim does stop them.
+    bucket.put(&claim, parts[0].split_once("-silt").unwrap().1[..16].to_owned()).await;
+    assert_eq!(error_code(&client, "COPY back FROM 's3://silt/data/out' (FORMAT parquet)").await, "55000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_late_delete_of_a_failed_export_spares_the_next_export() {
     let (gate, _bucket, cluster) = Gate::with_cluster(&["DELETE /silt/data/out/part", "<Key>data/out/part"], 1).await;
     let client = cluster.client(0).await;
-    let failing =
-        "COPY (SELECT n + 0 / (200000 - n) AS n FROM generate_series(1, 200000) AS s (n)) TO 's3://silt/data/out'";
-    assert_eq!(error_code(&client, failing).await, "22012");
+    assert_eq!(error_code(&client, FAILING_EXPORT).await, "22012");
     assert_eq!(gate.state.lock().unwrap().held, 1);
-    rows(&client, &failing.replace("200000 - n", "n")).await;
+    rows(&client, &FAILING_EXPORT.replace("200000 - n", "n")).await;
     gate.open().await;
     assert_eq!(rows_exported(&client).await, ["200000"]);
 }

@@ -208,6 +208,159 @@ async fn random_queries_agree_with_the_ordinary_operators() {
     assert!(with_rows > 200, "only {with_rows} queries had rows to compare");
 }
 
+/// Whole blocks, in a file and in chunks, whose columns have sketches and whose groups are few enough for masks.
+#[tokio::test]
+async fn outliers_and_the_edges_of_ranges_agree_with_the_ordinary_operators() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let (fused, plain) = (cluster.client(0).await, cluster.client(0).await);
+    rows(&plain, "SET silt.fuse = off").await;
+    rows(&fused, "SET silt.reuse_aggregates = off").await;
+    let fill = |first: u32| {
+        format!(
+            "INSERT INTO t SELECT g, h % 3, nullif('w' || h % 4, 'w3'), h % 50000 - 9 + CASE WHEN h % 701 = 0 THEN h * 3 ELSE 0 END,
+                 CASE WHEN h % 1009 = 0 THEN 65533 + h % 5 WHEN h % 5 > 0 THEN h % 300 END, h * 2000, h * 1000003, g / 300
+             FROM (SELECT g, g * 2654435761 % 1000003 AS h FROM generate_series({first}, {first} + 139999::bigint) g) s"
+        )
+    };
+    for statement in [
+        "ALTER SYSTEM SET folding = off",
+        "CREATE TABLE t (id BIGINT PRIMARY KEY, kind INT, word TEXT, amount BIGINT, rebate INT, tag BIGINT, far BIGINT, lot INT)
+             WITH (tablets = 1)",
+        "CREATE TABLE names (k BIGINT PRIMARY KEY, name TEXT)",
+        "INSERT INTO names SELECT g, 'n' || g % 5 FROM generate_series(0, 70000) g",
+        &fill(0),
+        "CHECKPOINT",
+        &fill(135_000),
+        "DELETE FROM t WHERE id % 7 = 3",
+    ] {
+        rows(&plain, statement).await;
+    }
+    #[rustfmt::skip]
+    let filters = [
+        "amount >= #000", "amount > 6552#", "amount < #00000", "amount BETWEEN 4#000 AND #50000", "rebate >= 6553#", "kind <> 1",
+        "rebate = 6553#", "far > #00000300000", "far BETWEEN #0000000000 AND 9#0000270000", "word = 'w1'", "lot < #00",
+    ];
+    let keys = ["kind", "word", "kind, word", "lot", "rebate", "amount > 65526", "name", "lot, kind", "id", "kind, id"];
+    #[rustfmt::skip]
+    let aggregates = [
+        "count(*)", "sum(amount)", "sum(tag)", "sum(amount - rebate)", "sum(amount + tag - #)", "max(amount)", "min(rebate)",
+        "avg(rebate)", "sum(amount) FILTER (WHERE rebate > #0)", "count(*) FILTER (WHERE amount > 6552#)", "sum(amount * kind)",
+        "count(DISTINCT amount)",
+    ];
+    let random = &mut StdRng::seed_from_u64(std::env::var("SILT_SEED").map_or(0, |it| it.parse().expect("a number")));
+    for _ in 0..120 {
+        let mut some = |from: &[&'static str], least: usize, most: usize| {
+            let count = random.random_range(least..=most);
+            Vec::from_iter(from.choose_multiple(random, count).copied())
+        };
+        let (filters, keys, aggregates) = (some(&filters, 0, 2), some(&keys, 0, 1), some(&aggregates, 1, 3));
+        let query = format!(
+            "SELECT {} FROM t {} WHERE {} {}",
+            [&keys[..], &aggregates].concat().join(", "),
+            if keys == ["name"] { "JOIN names ON k = amount" } else { "" },
+            [&["true"][..], &filters].concat().join(" AND "),
+            keys.first().map_or_else(String::new, |keys| format!("GROUP BY {keys}")),
+        );
+        let query =
+            String::from_iter(query.chars().map(|it| if it == '#' { random.random_range('0'..='9') } else { it }));
+        let oracle = query.replace("DISTINCT amount", "DISTINCT amount::text");
+        let (ours, theirs) = tokio::join!(answer(&fused, &query), answer(&plain, &oracle));
+        assert!(ours == theirs, "the answers differ: {query}");
+    }
+}
+
+/// Whole blocks, in a file and in chunks, that keep being filtered on columns of few values while their rows die.
+#[tokio::test]
+async fn arranged_blocks_agree_with_the_ordinary_operators() {
+    const ARRANGED: &str = "silt_scan_arranged_blocks_total";
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.arrangement_bytes=64MiB"]).await;
+    let (fused, plain, old) = (cluster.client(0).await, cluster.client(0).await, cluster.client(0).await);
+    rows(&plain, "SET silt.fuse = off").await;
+    rows(&fused, "SET silt.reuse_aggregates = off").await;
+    let fill = |first: u32| {
+        format!(
+            "INSERT INTO t SELECT g, h % 40 - 5, nullif('w' || h % 13, 'w3'), h % 50000 + CASE WHEN h % 701 = 0 THEN h ELSE 0 END,
+                 CASE WHEN h % 5 > 0 THEN h % 300 END, round(h % 999 * 0.125, CAST(h % 3 AS INT)), h % 8 * 0.5, 'n' || h,
+                 to_timestamp_micros((g - CASE WHEN {first} > 0 THEN h % 90000 ELSE 0 END) * 1700000)
+             FROM (SELECT g, g * 2654435761 % 1000003 AS h FROM generate_series({first}, {first} + 139999::bigint) g) s"
+        )
+    };
+    for statement in [
+        "ALTER SYSTEM SET folding = off",
+        "CREATE TABLE t (id BIGINT PRIMARY KEY, kind INT, word TEXT, amount BIGINT, rebate INT, cash NUMERIC,
+             ratio DOUBLE PRECISION, note TEXT, at TIMESTAMP) WITH (tablets = 1, order_by = 'at')",
+        "CREATE TABLE names (k INT PRIMARY KEY, name TEXT)",
+        "INSERT INTO names SELECT g, 'n' || g % 5 FROM generate_series(0, 280) g",
+        &fill(0),
+        "CHECKPOINT",
+        &fill(135_000),
+    ] {
+        rows(&plain, statement).await;
+    }
+    let first = "SELECT date_trunc('hour', at), count(*), sum(amount) FROM t WHERE word IN ('w1', 'w7') GROUP BY 1";
+    rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL silt.reuse_aggregates = off").await;
+    let before = answer(&old, first).await;
+
+    #[rustfmt::skip]
+    let selective = [
+        "kind = #", "kind IN (#, 2#, -3)", "kind < #", "word = 'w#'", "word IN ('w#', 'w1#', 'w2')", "word IS NULL",
+        "(word IS NULL OR word = 'w#')",
+    ];
+    #[rustfmt::skip]
+    let others = [
+        "amount >= #000", "at >= TIMESTAMP '1970-01-02 0#:30:00'", "rebate < #0", "kind + # < rebate", "note LIKE '%#'",
+        "ratio > 1.#", "word <> 'w#'", "cash > #0.5",
+    ];
+    #[rustfmt::skip]
+    let keys = [
+        "kind", "word, kind", "rebate", "name", "id", "date_trunc('hour', at)", "CAST(at AS DATE), word", "date_trunc('minute', at)",
+    ];
+    #[rustfmt::skip]
+    let aggregates = [
+        "count(*)", "count(rebate)", "sum(amount)", "sum(amount - rebate)", "max(at)", "sum(cash)", "avg(kind)", "count(ratio)",
+        "sum(amount) FILTER (WHERE rebate > #0)", "sum(CASE WHEN word = 'w#' THEN rebate ELSE 0 END)",
+    ];
+    let random = &mut StdRng::seed_from_u64(std::env::var("SILT_SEED").map_or(0, |it| it.parse().expect("a number")));
+    for turn in 0..150 {
+        if turn % 30 == 20 {
+            rows(&plain, &format!("DELETE FROM t WHERE id % 157 = {turn} OR id % 1009 > {}", 1000 - turn)).await;
+        }
+        let mut some = |from: &[&'static str], least: usize, most: usize| {
+            let count = random.random_range(least..=most);
+            Vec::from_iter(from.choose_multiple(random, count).copied())
+        };
+        let filters = [some(&selective, 1, 1), some(&others, 0, 2)].concat();
+        let (keys, aggregates) = (some(&keys, 0, 1), some(&aggregates, 1, 3));
+        let query = format!(
+            "SELECT {} FROM t {} WHERE {} {}",
+            [&keys[..], &aggregates].concat().join(", "),
+            if keys == ["name"] { "JOIN names ON k = rebate" } else { "" },
+            filters.join(" AND "),
+            keys.first().map_or_else(String::new, |keys| format!("GROUP BY {keys}")),
+        );
+        let query =
+            String::from_iter(query.chars().map(|it| if it == '#' { random.random_range('0'..='9') } else { it }));
+        let (ours, theirs) = tokio::join!(answer(&fused, &query), answer(&plain, &query));
+        assert!(ours == theirs, "the answers differ: {query}");
+    }
+    let arranged = cluster.metric("query-1", ARRANGED).await;
+    assert!(arranged > 150.0, "only {arranged} blocks were read by their arrangements");
+
+    // Some blocks lack each of these values, and only those may be ruled out.
+    for id in (0..275_000_i64).step_by(9001) {
+        let query =
+            format!("SELECT id FROM t WHERE amount = {} ORDER BY id LIMIT 50", id * 2654435761 % 1000003 % 50000);
+        assert_eq!(answer(&fused, &query).await, answer(&plain, &query).await, "{query}");
+    }
+    assert!(cluster.metric("query-1", "silt_scan_ruled_out_blocks_total").await > 5.0);
+
+    // They serve an older snapshot too.
+    assert_ne!(answer(&fused, first).await, before);
+    let arranged = cluster.metric("query-1", ARRANGED).await;
+    assert_eq!(answer(&old, first).await, before);
+    assert!(cluster.metric("query-1", ARRANGED).await > arranged);
+}
+
 #[tokio::test]
 async fn groups_that_outgrow_their_memory_are_passed_on_and_spilled() {
     let cluster = Cluster::with(&["--set=engine.memory_bytes=64000000", "--set=engine.threads=2"]).await;

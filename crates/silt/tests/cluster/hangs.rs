@@ -127,11 +127,14 @@ async fn a_query_that_stalls_fails_and_one_that_is_slow_or_unread_does_not() {
     assert!(error.code().code() == "40001" && on_the_worker.contains("of table cold"), "{error}");
 }
 
+/// A query may also use what it could leave behind in the node's caches, so those are small too.
+const LITTLE_MEMORY: &str = "--set=engine.memory_bytes=64MiB,engine.threads=2,\
+                             engine.reuse_bytes=1MiB,engine.layout_bytes=1MiB,engine.bloom_bytes=1MiB";
+
 /// The second half of the union waits for the store until the first has filled every buffer, and then runs out of memory.
 #[tokio::test]
 async fn a_task_that_fails_is_dropped_although_its_client_is_idle() {
-    let memory = "--set=engine.memory_bytes=64MiB,engine.reuse_bytes=1MiB,engine.layout_bytes=1MiB,engine.threads=2";
-    let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", memory];
+    let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", LITTLE_MEMORY];
     let (cluster, _) = with_table(&options, 20_000).await;
     let client = spreading(&cluster, "shuffle").await;
     // The worker reads one half of each file, and which half depends on the order of the roster.
@@ -161,8 +164,7 @@ async fn a_task_that_fails_is_dropped_although_its_client_is_idle() {
 /// have filled every buffer. So nobody reads that page, and the attempt never comes to rely on the worker.
 #[tokio::test]
 async fn a_task_that_fails_is_dropped_although_its_first_page_is_unread() {
-    let memory = "--set=engine.memory_bytes=64MiB,engine.reuse_bytes=1MiB,engine.layout_bytes=1MiB,engine.threads=2";
-    let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", memory];
+    let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", LITTLE_MEMORY];
     let (cluster, _) = with_table(&options, 100).await;
     let client = spreading(&cluster, "always").await;
     let create = async |table: &str, count| {

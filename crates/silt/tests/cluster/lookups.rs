@@ -190,6 +190,37 @@ async fn lookups_come_to_do_without_the_store_and_survive_damaged_copies() {
 }
 
 #[tokio::test]
+async fn young_files_are_copied_to_memory_and_reach_the_disk_only_when_they_are_old() {
+    for (young_age, grows_old) in [("1h", false), ("3s", true)] {
+        let settings = format!("{QUICK_TOP_UPS},cache.young_bytes_per_second=0,cache.young_age={young_age}");
+        let (cluster, client) = with_a_folded_table(&settings).await;
+        for key in [1, 20_000, 40_000, 60_000] {
+            look_up(&client, &[key]).await;
+        }
+        wait_for_copies(&cluster, &client).await;
+        let written_before = sum_of(&cluster, "silt_cache_copy_written_bytes_total").await;
+        let more = format!("INSERT INTO t SELECT {COLUMNS} FROM generate_series({ROWS}, {ROWS}::bigint + 30000) k");
+        rows(&client, &more).await;
+        rows(&client, "CHECKPOINT").await;
+        wait_for_copies(&cluster, &client).await;
+        if grows_old {
+            // A change of the catalog has the copies planned again at once.
+            eventually("the copies to leave memory", async || {
+                rows(&client, "CREATE TABLE other (k INT PRIMARY KEY); DROP TABLE other").await;
+                (sum_of(&cluster, "silt_cache_copy_memory_bytes").await == 0.0).then_some(())
+            })
+            .await;
+        }
+        let written = sum_of(&cluster, "silt_cache_copy_written_bytes_total").await;
+        assert_eq!(written > written_before, grows_old);
+        cluster.faults(r#"{"outage": true}"#).await;
+        for node in 0..3 {
+            look_up(&cluster.client(node).await, &[70_000, ROWS + 5]).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn once_many_small_tables_are_read_the_first_scan_of_another_needs_no_store() {
     let cluster = Cluster::with(&["--store=emulator", "--calm", "--query-nodes=3", QUICK_TOP_UPS]).await;
     let client = cluster.client(0).await;

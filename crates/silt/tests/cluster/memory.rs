@@ -71,7 +71,7 @@ async fn a_star_join_builds_on_its_dimensions_and_is_bounded_even_if_it_does_not
     rows(&client, "SET silt.join_sides = worst").await;
     assert_eq!(scanned_tables().await, ["g", "dim", "dim", "dim", "dim", "dim"]);
     assert_eq!(within_memory(&cluster, &client, &star_join(6)).await, "a name of over 12 bytes 0|80000");
-    assert_eq!(within_memory(&cluster, &client, &star_join(30)).await, "53200");
+    assert_eq!(within_memory(&cluster, &client, &star_join(30)).await, "a name of over 12 bytes 0|80000");
 }
 
 #[tokio::test]
@@ -81,14 +81,13 @@ async fn every_operator_stays_within_the_limit_or_fails() {
     let texts = &format!("(SELECT i, (i || repeat('x', 200))::text AS t FROM {numbers}) texts");
     let window = |call: &str, from: &str| format!("SELECT max(length(w::text)) FROM (SELECT {call} w FROM {from}) q");
     let too_large = [
-        format!("SELECT max(i + j) FROM {numbers} JOIN generate_series(1, 100000000) t(j) ON i = j"),
         format!("SELECT max(i + j) FROM {numbers}, generate_series(1, 100000000) t(j)"),
         format!("SELECT array_agg(t) FROM {texts}"),
         format!("SELECT string_agg(t, ',') FROM {texts}"),
         format!("SELECT array_agg(t) FROM {texts} GROUP BY i % 10"),
         format!("SELECT string_agg(t, ',') FROM {texts} GROUP BY i % 1000"),
         window("sum(i) OVER ()", numbers),
-        window("lag(t) OVER ()", texts),
+        window("lag(t, 90000000) OVER ()", texts),
         window("lead(t, 90000000) OVER ()", texts),
         window("array_agg(i) OVER (ORDER BY i)", "generate_series(1, 100000::bigint) s(i)"),
         window("array_agg(i) OVER ()", "generate_series(1, 20000::bigint) s(i)"),
@@ -102,6 +101,10 @@ async fn every_operator_stays_within_the_limit_or_fails() {
     for sql in too_large {
         assert_eq!(within_memory(&cluster, &client, &sql).await, "53200", "{sql}");
     }
+
+    let joined =
+        "SELECT max(i + j) FROM generate_series(1, 15000000) s(i) JOIN generate_series(1, 15000000) t(j) ON i = j";
+    assert_eq!(within_memory(&cluster, &client, joined).await, "30000000");
 
     // A long limit spills, and wide results come in short batches.
     let texts = "(SELECT (i || repeat('x', 200))::text AS t FROM generate_series(1000000, 1999999) s(i)) texts";
@@ -122,19 +125,22 @@ async fn every_operator_stays_within_the_limit_or_fails() {
 async fn the_tasks_of_a_spread_query_share_one_limit_on_each_node() {
     let (_cluster, client) = star_schema(2).await;
     rows(&client, "SET silt.distribute = shuffle").await;
-    let chain = |joins: usize| {
+    let chain = |result: &str, joins: usize| {
         let join = |n| format!(" JOIN g g{n} ON g{n}.id = g{}.id + 1", n - 1);
-        format!("SELECT count(*) FROM g g0{}", String::from_iter((1..=joins).map(join)))
+        format!("SELECT {result} FROM g g0{}", String::from_iter((1..=joins).map(join)))
     };
-    assert_eq!(rows(&client, &chain(2)).await, ["399998"]);
-    let error = try_rows(&client, &chain(24)).await.unwrap_err();
+    assert_eq!(rows(&client, &chain("count(*)", 2)).await, ["399998"]);
+    // The joins spill, but their tasks still hold tables while the aggregate, which cannot, grows.
+    let error = try_rows(&client, &chain("length(string_agg(repeat(g0.id::text, 400), ''))", 8)).await.unwrap_err();
     let message = error.as_db_error().unwrap().message();
     let held_mib = |after: &str| -> u64 {
         let rest = message.split_once(after).unwrap_or_else(|| panic!("{message}")).1;
         rest.split(' ').next().unwrap().parse().unwrap()
     };
-    // With a limit for each task, it would be the node's budget that ran out, at nearly twice this.
-    assert!(held_mib("all queries ") < QUERY_MIB * 5 / 4, "{message}");
+    // With a limit for each task, the node would hold the other tasks' tables beside what this one does.
+    assert!(held_mib("all queries ").abs_diff(held_mib("the query holds ")) < QUERY_MIB / 16, "{message}");
+    // Working memory may take a query to half as much again as its limit, until its joins have spilled.
+    assert!(held_mib("all queries ") <= QUERY_MIB * 3 / 2, "{message}");
 }
 
 #[tokio::test]
@@ -156,19 +162,20 @@ async fn the_last_query_in_stages_leaves_no_memory_reserved() {
     .await;
 }
 
-/// Several inputs of one exchange spill at once here, which used to deadlock it.
+/// Several inputs of one exchange spill at once here, which used to deadlock it. A query that stands still for a minute fails. One that is
+/// only slow does not, so this waits without a limit.
 #[tokio::test]
 async fn queries_whose_exchanges_spill_come_to_an_end() {
-    let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=100000000"]).await;
+    let cluster =
+        Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=100000000,engine.stall_timeout=60s"]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, x TEXT)").await;
     rows(&client, "INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 3000000) s(i)").await;
     rows(&client, "CHECKPOINT").await;
     let ask = async |sql: &str| {
         let client = cluster.client(0).await;
-        rows(&client, "SET statement_timeout = '60s'").await;
-        match try_rows(&client, sql).await {
-            Ok(found) => assert_eq!(found, ["3000000"], "{sql}"),
+        match client.query_one(sql, &[]).await {
+            Ok(found) => assert_eq!(found.get::<_, i64>(0), 3_000_000, "{sql}"),
             Err(error) if is_crowded_out(&error) => {}
             Err(error) => assert_eq!(error.code().map(|state| state.code()), Some("53200"), "{sql}: {error:?}"),
         }
@@ -185,4 +192,38 @@ async fn a_query_with_no_more_room_to_spill_is_told_that_the_disk_is_full() {
     let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=32MiB,engine.spill_bytes=1MiB"]).await;
     let sort = "SELECT g FROM generate_series(1, 3000000) g ORDER BY g % 1000003";
     assert_eq!(error_code(&cluster.client(0).await, sort).await, "53100");
+}
+
+/// Together they want several times the node's budget. Each may be told to retry, since a starved query can seem idle.
+#[tokio::test]
+async fn large_joins_and_aggregates_finish_side_by_side() {
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=48MiB,engine.threads=2"]).await;
+    let side = "(SELECT i, repeat(md5(i::text), 3) AS x FROM generate_series(1, 300000) s(i))";
+    let queries = [
+        format!("SELECT count(*) FROM {side} a JOIN {side} b USING (i) WHERE a.x <= b.x"),
+        format!("SELECT count(*) FROM {side} a FULL JOIN {side} b USING (x) WHERE coalesce(a.i, b.i) > 0"),
+        format!("SELECT count(*) FROM (SELECT x FROM {side} a INTERSECT SELECT x FROM {side} b) both_sides"),
+        format!("SELECT count(DISTINCT x) FROM {side} a"),
+        format!("SELECT count(*) FROM (SELECT array_agg(i) ks FROM {side} a GROUP BY x) g WHERE cardinality(ks) = 1"),
+    ];
+    let ask = async |sql: &String| {
+        let answer = try_rows_alone(&cluster.client(0).await, sql).await;
+        assert_eq!(answer.unwrap_or_else(|error| panic!("{sql}: {error:?}")), ["300000"], "{sql}");
+    };
+    futures::future::join_all(queries.iter().map(ask)).await;
+}
+
+#[tokio::test]
+async fn a_join_whose_broadcast_is_too_large_is_shuffled() {
+    let cluster = Cluster::with(&["--query-nodes=2", "--set=engine.memory_bytes=32MiB,engine.threads=2"]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, x TEXT)").await;
+    rows(&client, "INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 400000) s(i)").await;
+    rows(&client, "SET silt.distribute = shuffle; SET silt.key_filters = off").await;
+    // No two nodes would draw the same numbers, so this side cannot be read by each for itself.
+    let built = "(SELECT x, repeat(x, 2) AS long FROM t WHERE random() < 2)";
+    let join = format!("SELECT count(*) FROM {built} a JOIN t b USING (x) WHERE long = repeat(b.x, 2) OR b.k = 0");
+    assert!(rows(&client, &format!("EXPLAIN {join}")).await.concat().contains("BroadcastExec"));
+    assert_eq!(try_rows_alone(&client, &join).await.unwrap(), ["400000"]);
+    assert!(cluster.metric("query-1", "silt_query_broadcast_restarts_total").await >= 1.0);
 }

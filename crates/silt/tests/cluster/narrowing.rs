@@ -97,7 +97,8 @@ async fn every_kind_of_join_narrows_its_big_side() {
 
 #[tokio::test]
 async fn the_rewrites_apply_and_change_no_answer() {
-    let cluster = Cluster::start().await;
+    // On a slow machine these queries recur for long enough to be given rollups, which would take the place of their plans.
+    let cluster = Cluster::with(&["--set=engine.auto_rollup_ratio=0"]).await;
     let client = loaded(&cluster).await;
     let aggregates =
         "count(*), count(cents), sum(cents), avg(cents), avg(price), min(word), sum(price) FILTER (WHERE id < 9)";
@@ -109,6 +110,17 @@ async fn the_rewrites_apply_and_change_no_answer() {
             ("SELECT count(DISTINCT word), count(DISTINCT who), avg(price), count(*) FROM by_int", "__branch"),
             ("SELECT count(DISTINCT word), sum(cents), count(*) FROM by_int WHERE cents > 200 - id % 2", "__branch"),
             ("SELECT cents, count(DISTINCT word), sum(DISTINCT price), sum(who) FROM by_int GROUP BY 1", "__branch"),
+            ("SELECT count(DISTINCT upper(word)), min(word || who) FROM by_int", "alias1"),
+            ("SELECT cents % 3, max(upper(word)), count(DISTINCT word) FROM by_int GROUP BY 1", "alias1"),
+            (
+                "SELECT avg((price - cents) / nullif(price, 0)), sum(1.5 / who) FROM by_int WHERE who > 0",
+                "_of_quotients",
+            ),
+            (
+                "SELECT word, avg(price / (id - 70000.5)), sum(id * 1e12 / (price + 1)) FROM by_int GROUP BY 1",
+                "_of_quotients",
+            ),
+            ("SELECT who, sum(price / id) AS s FROM by_int GROUP BY 1 ORDER BY s DESC, 1 LIMIT 5", "_of_quotients"),
             (
                 "SELECT n, t.id FROM by_int i LEFT JOIN few f ON f.id = i.id JOIN by_text t ON t.id = f.word",
                 "join_type=Inner",

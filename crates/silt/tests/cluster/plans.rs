@@ -108,7 +108,7 @@ async fn a_text_that_comes_again_takes_the_plan_that_it_left() {
 async fn parameters_are_bound_like_literals() {
     let pair = Pair::start().await;
     let sql = "SELECT count(*) FROM t WHERE w = $2 AND k < $1 AND g IN ($3, 2) AND k <> $1";
-    for (k, w, g) in [(50_i32, "w1", Some(1_i16)), (200, "w2", Some(4)), (-1, "w2", Some(4)), (90, "w3", None)] {
+    for (k, w, g) in [(50_i32, "w1", Some(1_i32)), (200, "w2", Some(4)), (-1, "w2", Some(4)), (90, "w3", None)] {
         let count = async |client: &Client| client.query_one(sql, &[&k, &w, &g]).await.unwrap().get::<_, i64>(0);
         assert_eq!(count(&pair.generic).await, count(&pair.custom).await);
     }

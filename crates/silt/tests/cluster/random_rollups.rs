@@ -389,3 +389,17 @@ async fn random_ranges_and_extremes_give_the_same_answers_with_bins_and_threshol
     println!("of {asked} queries, {used} read a rollup, and {given_up} gave it up");
     assert!(used > asked / 2 + given_up);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_queries_give_the_same_answers_with_divided_rollups() {
+    let small = "--set=engine.max_rollup_shard_bytes=8KiB,engine.max_rollup_round_time=0s";
+    let cluster = Cluster::with(&["--query-nodes=3", "--set=fold.scheduler_interval=100ms", small]).await;
+    let seeds = std::env::var("SILT_SEEDS").map_or(2, |seeds| seeds.parse().unwrap());
+    let mut used = 0;
+    for seed in 0..seeds {
+        let views = |schema: &Schema, random: &mut StdRng| (0..VIEWS).map(|_| View::new(schema, random)).collect();
+        used += compare_in_schema(&cluster, seed, if seed % 2 == 0 { views } else { View::with_ranges }).await;
+    }
+    assert!(used > seeds as usize * SHAPES, "only {used} read a rollup");
+    assert!(cluster.metric("query-2", "silt_rollup_divisions_total").await > 0.0);
+}

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, rows, rows_with_retry, try_rows};
+use crate::harness::{Cluster, eventually, rows, rows_with_retry, try_rows};
 
 const TABLES: &str = "
     CREATE TABLE facts (id BIGINT PRIMARY KEY, at TIMESTAMP NOT NULL, zoned TIMESTAMPTZ, tiny SMALLINT NOT NULL, mid INT,
@@ -15,6 +15,9 @@ const TABLES: &str = "
         WITH (order_by = 'at');
     CREATE TABLE near (k INT PRIMARY KEY, label TEXT, size INT);
     INSERT INTO near SELECT g, nullif('n' || g % 7, 'n3'), g % 11 FROM generate_series(-20, 200) g WHERE g % 5 <> 0";
+/// Files outlive a fold, as a big table's do, and are compacted now and then.
+const FOLDS: [&str; 3] =
+    ["--set=fold.small_tablet_bytes=0", "--set=fold.min_dead_bytes=1", "--set=fold.max_dead_ratio=0.15"];
 /// Three blocks and a bit, over ten hours.
 const ROWS: u32 = 200_000;
 
@@ -136,6 +139,11 @@ async fn analyst(client: &Client, templates: &[String], random: &mut StdRng) {
 }
 
 async fn random_history(cluster: &Cluster, rounds: usize) {
+    random_history_with(cluster, rounds, async |_| {}).await;
+}
+
+/// `between` is called before each round, with its number.
+async fn random_history_with(cluster: &Cluster, rounds: usize, between: impl AsyncFn(usize)) {
     let seed = std::env::var("SILT_SEED").map_or(0, |seed| seed.parse().expect("a number"));
     let mut random = StdRng::seed_from_u64(seed);
     let writer = Arc::new(cluster.client(1).await);
@@ -148,6 +156,7 @@ async fn random_history(cluster: &Cluster, rounds: usize) {
     }
     let mut templates = Vec::from_iter((0..3).map(|_| template(&mut random)));
     for round in 0..rounds {
+        between(round).await;
         if round % 2 == 0 {
             templates[round % 3] = template(&mut random);
         }
@@ -164,13 +173,46 @@ async fn random_history(cluster: &Cluster, rounds: usize) {
 
 #[tokio::test]
 async fn random_queries_agree_with_reuse_on_and_off() {
-    // Files outlive a fold, as a big table's do, and are compacted now and then.
-    let folds = ["--set=fold.small_tablet_bytes=0", "--set=fold.min_dead_bytes=1", "--set=fold.max_dead_ratio=0.15"];
-    let cluster = Cluster::with(&folds).await;
+    let cluster = Cluster::with(&FOLDS).await;
     random_history(&cluster, 120).await;
     let reused = total(&cluster, "silt_reuse_summaries_reused_total").await;
     let corrected = total(&cluster, "silt_reuse_rows_corrected_total").await;
     assert!(reused > 300.0 && corrected > 100_000.0, "only {reused} were reused, and corrected by {corrected} rows");
+}
+
+/// Each change of the fleet gives the first two nodes other rows than those that their summaries have counted.
+#[tokio::test]
+async fn random_queries_agree_while_nodes_join_die_and_leave() {
+    let cluster = Cluster::with(&FOLDS).await;
+    let upset = async |round| match round {
+        6 => cluster.scale(4).await,
+        12 => cluster.kill("query-4").await,
+        16 => cluster.kill("delta-1").await,
+        20 => cluster.start_node("delta-1").await,
+        24 => cluster.start_node("query-4").await,
+        28 => cluster.scale(2).await,
+        _ => {}
+    };
+    random_history_with(&cluster, 34, upset).await;
+    assert!(total(&cluster, "silt_reuse_summaries_reused_total").await > 50.0);
+}
+
+#[tokio::test]
+async fn a_query_that_recurs_gets_a_summary_unasked_and_then_scans_nothing() {
+    let cluster = Cluster::with(&["--set=fold.small_tablet_bytes=0,fold.max_tablets=1"]).await;
+    let client = cluster.client(0).await;
+    let load = fill(&format!("0, {ROWS}"), 0);
+    run(&client, &format!("SET silt.distribute = never; {TABLES}; {load}; CHECKPOINT")).await;
+    let query = "SELECT flag, count(*), sum(length(md5(word || id))) FROM facts GROUP BY flag";
+    let reads_no_block = async || (counted(&client, query, "blocks_read").await == "0").then_some(());
+    eventually("every row is in a summary", reads_no_block).await;
+
+    run(&client, "DELETE FROM facts WHERE id % 1000 = 1").await;
+    assert_eq!(answer(&client, "on", query).await, answer(&client, "off", query).await);
+    run(&client, "RESET silt.reuse_aggregates").await;
+    let is_current = async || (counted(&client, query, "rows_corrected").await == "0").then_some(());
+    eventually("upkeep has taken the dead rows back", is_current).await;
+    eventually("the summary is still read", reads_no_block).await;
 }
 
 #[tokio::test]
@@ -203,7 +245,8 @@ async fn a_summary_is_shared_and_corrected_and_never_changes_an_error() {
              WHERE at >= TIMESTAMP '1970-01-01 {time}' AND word = '{word}' GROUP BY label"
         )
     };
-    assert_eq!(counted(&client, &sales("01:00", "w1"), "summaries_made").await, "1");
+    assert_eq!(counted(&client, &sales("01:00", "w1"), "summaries_reused").await, "1");
+    assert_eq!(cluster.metric("query-1", "silt_reuse_summaries_made_total").await, 1.0);
     run(&client, "DELETE FROM facts WHERE id BETWEEN 70001 AND 70007; UPDATE near SET label = 'new' WHERE k < 9").await;
     assert_eq!(counted(&client, &sales("01:10", "w2"), "rows_corrected").await, "7");
     assert_eq!(counted(&client, &sales("01:20", "w3"), "blocks_read").await, "1");
@@ -247,4 +290,48 @@ async fn a_summary_is_shared_and_corrected_and_never_changes_an_error() {
     }
     let draw = "SELECT flag, sum(CAST(random() * 1000000 AS INT)) FROM facts GROUP BY flag ORDER BY 1";
     assert_ne!(rows(&client, draw).await, rows(&client, draw).await);
+}
+
+#[tokio::test]
+async fn an_extreme_that_has_died_is_found_again_among_the_rows_past_a_threshold() {
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=fold.small_tablet_bytes=0,fold.max_tablets=1"]).await;
+    let client = cluster.client(0).await;
+    run(&client, "ALTER SYSTEM SET folding = off; SET silt.reuse_aggregates = always").await;
+    run(&client, &format!("{TABLES}; {}; CHECKPOINT", fill(&format!("1, {ROWS}"), 0))).await;
+    let is_repaired = async |query: &str| {
+        let is_repaired = counted(&client, query, "summaries_repaired").await == "1";
+        assert_eq!(answer(&client, "off", query).await, answer(&client, "always", query).await, "{query}");
+        is_repaired
+    };
+    let queries = [
+        "SELECT tiny, count(*), avg(mid), max(price), min(price), max(word || 'x') FILTER (WHERE id = 7) FROM facts GROUP BY 1",
+        "SELECT label, flag, sum(rare), max(price) FILTER (WHERE tiny > 0) FROM facts JOIN near ON k = mid GROUP BY 1, 2",
+        "SELECT count(rare), min(price) FROM facts WHERE word = 'w1'",
+    ];
+    for query in queries {
+        assert!(!is_repaired(query).await, "{query}");
+    }
+    run(&client, "DELETE FROM facts WHERE price NOT BETWEEN 300 AND 249700").await;
+    for query in queries {
+        assert!(is_repaired(query).await, "{query}");
+    }
+
+    // All the values of one group are below the threshold.
+    let unlike = "SELECT price > 100000, max(price) FROM facts GROUP BY 1";
+    assert!(!is_repaired(unlike).await);
+    run(&client, "DELETE FROM facts WHERE price BETWEEN 99000 AND 100000").await;
+    assert!(!is_repaired(unlike).await);
+}
+
+#[tokio::test]
+async fn many_dead_rows_are_taken_back_by_several_tasks() {
+    let cluster = Cluster::with(&["--set=fold.small_tablet_bytes=0"]).await;
+    let client = cluster.client(0).await;
+    let tables = TABLES.replace("order_by = 'at'", "order_by = 'at', tablets = 8");
+    run(&client, "ALTER SYSTEM SET folding = off; SET silt.distribute = always").await;
+    run(&client, &format!("{tables}; {}; CHECKPOINT", fill(&format!("1, {ROWS}"), 0))).await;
+    let query = "SELECT word, count(*), sum(price) FROM facts GROUP BY word";
+    answer(&client, "always", query).await;
+    run(&client, "DELETE FROM facts WHERE id % 4 = 1").await;
+    assert_eq!(answer(&client, "always", query).await, answer(&client, "off", query).await);
 }

@@ -10,6 +10,8 @@ const VIEWS: [(&str, &str); 2] = [
     ("by_shop", "SELECT shop, count(*) AS n, sum(amount) AS total FROM sales GROUP BY 1"),
     ("by_word", "SELECT word, sum(amount) AS total FROM sales GROUP BY 1"),
 ];
+/// To save a rollup at a checkpoint, its holder may undo the changes since, and would count them again.
+const NO_SAVES: &str = "--set=fold.checkpoint_interval=1h";
 
 pub struct Shop {
     pub cluster: Cluster,
@@ -19,6 +21,10 @@ pub struct Shop {
 
 impl Shop {
     pub async fn open(query_nodes: usize, options: &[&str]) -> Self {
+        Self::without_views(query_nodes, options).await.with_views().await
+    }
+
+    pub async fn without_views(query_nodes: usize, options: &[&str]) -> Self {
         let cluster = Cluster::with(&[&[&*format!("--query-nodes={query_nodes}")], options].concat()).await;
         let mut nodes = Vec::new();
         for index in 0..query_nodes {
@@ -32,11 +38,15 @@ impl Shop {
         ))
         .await;
         shop.write("CHECKPOINT").await;
-        for (view, query) in VIEWS {
-            shop.write(&format!("CREATE MATERIALIZED VIEW {view} AS {query}")).await;
-        }
-        shop.await_use().await;
         shop
+    }
+
+    pub async fn with_views(self) -> Self {
+        for (view, query) in VIEWS {
+            self.write(&format!("CREATE MATERIALIZED VIEW {view} AS {query}")).await;
+        }
+        self.await_use().await;
+        self
     }
 
     pub async fn write(&self, sql: &str) {
@@ -88,7 +98,7 @@ pub async fn compare(client: &Client, view: &str) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_changed_rows_are_read_and_once_for_all_rollups() {
-    let shop = Shop::open(1, &[]).await;
+    let shop = Shop::open(1, &[NO_SAVES]).await;
     shop.write("UPDATE sales SET amount = amount + 1 WHERE id % 100 = 0").await;
     shop.await_use().await;
     let costs =
@@ -113,7 +123,7 @@ async fn only_changed_rows_are_read_and_once_for_all_rollups() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollup_skips_the_updates_that_leave_its_columns_alone() {
-    let shop = Shop::open(1, &[]).await;
+    let shop = Shop::open(1, &[NO_SAVES]).await;
     for (set, summed) in [("word = 'other'", 800.0), ("amount = amount", 800.0), ("shop = NULL", 1600.0)] {
         shop.write(&format!("UPDATE sales SET {set} WHERE id <= 400")).await;
         shop.await_use().await;
@@ -124,10 +134,14 @@ async fn a_rollup_skips_the_updates_that_leave_its_columns_alone() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_scans_if_that_is_quicker_than_waiting_for_its_rollup() {
     let no_cache = "--set=cache.memory_bytes=2MiB,cache.disk_bytes=0,cache.copy_bytes=0";
-    let cluster = Cluster::with(&["--query-nodes=1", "--store=emulator", no_cache]).await;
+    // However slowly this runs, the rollup is only behind, and has not failed.
+    let patient = "--set=store.request_timeout=10min,engine.max_rollup_lag=10min";
+    let cluster = Cluster::with(&["--query-nodes=1", "--store=emulator", no_cache, patient]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (id BIGINT PRIMARY KEY, day INT, a BIGINT) WITH (tablets = 1)").await;
-    rows_with_retry(&client, "INSERT INTO t SELECT g, 1, g * g FROM generate_series(1, 1100000::bigint) g").await;
+    // These values do not compress. A small file would be cached whole with its footer, and need no store.
+    let fill = "SELECT g, 1, g * g * g % 999999999989 FROM generate_series(1, 1100000::bigint) g";
+    rows_with_retry(&client, &format!("INSERT INTO t {fill}")).await;
     rows_with_retry(&client, "CHECKPOINT").await;
     rows(&client, "CREATE MATERIALIZED VIEW v AS SELECT day, sum(a) AS a FROM t GROUP BY 1").await;
     eventually("the view to be used", async || compare(&client, "v").await.then_some(())).await;
@@ -135,8 +149,22 @@ async fn a_reader_scans_if_that_is_quicker_than_waiting_for_its_rollup() {
     // The rollup needs the dead rows from the store, but a scan of the second day needs no file.
     cluster.faults(r#"{"outage": true}"#).await;
     rows_with_retry(&client, "INSERT INTO t SELECT generate_series(1, 1100000, 55000), 2, 1").await;
-    assert_eq!(rows_with_retry(&client, "SELECT sum(a) FROM t WHERE day = 2").await, ["20"]);
-    assert!(cluster.metric("query-1", "silt_rollup_overtaken_reads_total").await > 0.0);
+    let metric = async |name: &str| cluster.metric("query-1", name).await;
+    let is_gathering = async || (metric("silt_scan_gathered_cold_blocks_total").await > 0.0).then_some(());
+    eventually("the rollup to seek the dead rows", is_gathering).await;
+    eventually("a reader to overtake the rollup", async || {
+        let asked = std::time::Instant::now();
+        assert_eq!(rows_with_retry(&client, "SELECT sum(a) FROM t WHERE day = 2").await, ["20"]);
+        let (waited, state) = (asked.elapsed(), rows(&client, "SELECT state, uses FROM silt.rollups").await);
+        let is_counted = metric("silt_rollup_overtaken_reads_total").await > 0.0;
+        // One that is held up for the ten seconds that any reader may wait is not counted, and shows nothing.
+        assert!(is_counted || waited.as_secs() >= 10, "the answer took {waited:?}, and the rollup is {state:?}");
+        is_counted.then_some(())
+    })
+    .await;
+    assert_eq!(metric("silt_rollup_gathered_rows_total").await, 0.0, "the rollup has done without the store");
+    // The reader could not know that its scan would skip the file. That has over 8 MB of vectors, and the cache at most two.
+    assert!(metric(r#"silt_rollup_weighed_bytes_total{source="store"}"#).await > 4e6);
     cluster.faults("{}").await;
     eventually("the view to be used again", async || compare(&client, "v").await.then_some(())).await;
 }
@@ -209,7 +237,7 @@ async fn a_rollup_that_cannot_keep_up_is_suspended_and_built_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rows_that_die_on_the_disk_are_read_from_strips() {
+async fn rows_that_die_on_the_disk_are_read_in_place() {
     let cluster = Cluster::with(&["--query-nodes=1", "--set=cache.memory_bytes=2MiB,cache.disk_bytes=256MiB"]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (id BIGINT PRIMARY KEY, word TEXT, a BIGINT, b BIGINT) WITH (tablets = 1)").await;
@@ -221,12 +249,16 @@ async fn rows_that_die_on_the_disk_are_read_from_strips() {
     eventually("the view to be used", async || compare(&client, "v").await.then_some(())).await;
     let blocks = async |kind| cluster.metric("query-1", &format!("silt_scan_gathered_{kind}_blocks_total")).await;
     let mut round = 0;
-    eventually("many blocks to be read in strips", async || {
+    let read_bytes = async || cluster.metric("query-1", "silt_cache_disk_read_bytes_total").await;
+    eventually("a round that reads no block whole, and less than one vector", async || {
+        let before = (blocks("cold").await, blocks("whole").await, read_bytes().await);
         round += 1;
         rows_with_retry(&client, &format!("INSERT INTO t (id, a) SELECT generate_series({round}, 262000, 13099), 1"))
             .await;
         rows_with_retry(&client, "SELECT * FROM v").await;
-        (blocks("cold").await - blocks("whole").await > 20.0).then_some(())
+        let is_in_place = blocks("cold").await > before.0 && blocks("whole").await == before.1;
+        let is_little = read_bytes().await - before.2 < 500_000.0;
+        (is_in_place && is_little && blocks("cold").await - blocks("whole").await > 20.0).then_some(())
     })
     .await;
     assert!(compare(&client, "v").await);

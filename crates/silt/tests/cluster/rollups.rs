@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio_postgres::Client;
 
 use crate::bucket::{Bucket, TINY_LOADS};
-use crate::harness::{Cluster, error_code, eventually, rows, rows_with_retry, try_rows};
+use crate::harness::{Cluster, error_code, eventually, psql, rows, rows_with_retry, try_rows};
 
 const TABLE: &str = "
     CREATE TABLE facts (id BIGINT PRIMARY KEY, at TIMESTAMP NOT NULL, zoned TIMESTAMPTZ, mid INT, rare INT,
@@ -240,9 +240,10 @@ async fn a_rollup_that_fails_is_suspended_and_its_view_scans() {
     assert_eq!(rows(&client, "SELECT count(*), sum(c) FROM each").await, ["100000|100000"]);
     assert_eq!(error_code(&client, "SELECT * FROM shares").await, "22012");
     for (view, reason) in [("each", "memory"), ("shares", "zero")] {
-        await_state(&client, view, "suspended").await;
-        assert!(shown(&client, "reason", view).await.contains(reason), "{view}");
-        assert_eq!(shown(&client, "bytes", view).await, "0");
+        // A suspension may end at any moment, so all is asked at once.
+        let status = async || shown(&client, "state, bytes, reason", view).await;
+        let status = eventually(view, async || Some(status().await).filter(|it| it.starts_with("suspended|"))).await;
+        assert!(status.starts_with("suspended|0|") && status.contains(reason), "{view}: {status}");
     }
 
     rows(&client, "CREATE MATERIALIZED VIEW huge AS SELECT sum(length(repeat(k::text, 1000000))) AS s FROM t").await;
@@ -275,4 +276,23 @@ async fn a_materialized_view_has_the_rights_of_a_view() {
     assert_eq!(error_code(&guest, "SELECT * FROM v").await, "42501");
     rows(&admin, "GRANT SELECT ON t TO guest").await;
     assert_eq!(try_rows(&guest, "SELECT name FROM silt.rollups").await.unwrap(), ["v"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_whose_reads_cost_more_than_its_groups_gets_a_notice() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let tables =
+        "CREATE TABLE t (k INT PRIMARY KEY, g INT, c CHAR(3), u BIGINT); CREATE TABLE d (g INT PRIMARY KEY, name TEXT)";
+    rows(&cluster.client(0).await, tables).await;
+    for (query, columns) in [
+        ("g % 2, c, sum(u), bool_or(u > 1), count(*) FILTER (WHERE k > 1) FROM t GROUP BY 1, 2", None),
+        ("g % 2, count(DISTINCT u), max(g) FROM t GROUP BY 1", Some(r#""g", "u""#)),
+        ("name, sum(u) FROM t JOIN d USING (g) GROUP BY 1", Some(r#""g""#)),
+    ] {
+        // The failure makes psql's notices part of what is returned.
+        let commands = ["BEGIN", &format!("CREATE MATERIALIZED VIEW v AS SELECT {query}"), "SELECT 1 / 0"];
+        let told = psql(&cluster.url(0), &commands, "").await.unwrap_err();
+        let named = told.split_once("each value of ").and_then(|(_, rest)| rest.split_once(" in each"));
+        assert!(told.contains("zero") && named.map(|(columns, _)| columns) == columns, "{query}: {told}");
+    }
 }

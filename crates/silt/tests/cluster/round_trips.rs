@@ -15,19 +15,30 @@ async fn calls(cluster: &Cluster, method: &str) -> [f64; 2] {
     [calls, cluster.metric("query-1", "silt_delta_hedges_total").await]
 }
 
+/// A small table's new rows come with its listing. This makes `t` big, with rows that a filter of `id > 0` prunes.
+async fn make_big(client: &tokio_postgres::Client) {
+    let filler = silt_scan::leaf::SMALL_TABLE_ROWS + 1;
+    rows(client, &format!("INSERT INTO t (id) SELECT -i FROM generate_series(1, {filler}) i")).await;
+    rows(client, "CHECKPOINT").await;
+}
+
 #[tokio::test]
 async fn new_rows_and_tombstones_come_in_one_small_call() {
     let cluster = start().await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, s TEXT) WITH (tablets = 4)").await;
+    make_big(&client).await;
+    let ([tails_before, hedges_before], [fetches, _]) =
+        (calls(&cluster, "tails").await, calls(&cluster, "fetch").await);
     for round in 1..=20 {
         rows(&client, &format!("INSERT INTO t SELECT i, {round}, 'r{round}' FROM generate_series(1, 100) i")).await;
-        let sum = rows(&client, &format!("SELECT sum(n) FROM t WHERE s = 'r{round}'")).await;
+        let sum = rows(&client, &format!("SELECT sum(n) FROM t WHERE id > 0 AND s = 'r{round}'")).await;
         assert_eq!(sum, [(100 * round).to_string()]);
     }
     let [tails, hedges] = calls(&cluster, "tails").await;
+    let (tails, hedges) = (tails - tails_before, hedges - hedges_before);
     assert!((20.0..=20.0 + hedges).contains(&tails), "{tails} calls, with {hedges} hedges");
-    assert_eq!(calls(&cluster, "fetch").await[0], 0.0);
+    assert_eq!(calls(&cluster, "fetch").await[0], fetches);
 }
 
 #[tokio::test]
@@ -62,7 +73,7 @@ async fn a_table_that_is_always_read_second_is_listed_ahead_at_the_same_snapshot
     eventually("a listing", async || (calls(&cluster, "describe").await[0] > before).then_some(())).await;
 }
 
-const READ: &str = "SELECT s, count(*), sum(n) FROM t GROUP BY s";
+const READ: &str = "SELECT s, count(*), sum(n) FROM t WHERE id > 0 GROUP BY s";
 
 fn write(round: u32) -> String {
     format!("INSERT INTO t SELECT i, {round}, 'r{round}' FROM generate_series(1, 5000) i")
@@ -83,6 +94,8 @@ async fn a_busy_table_is_followed_between_queries_and_old_snapshots_stay_exact()
     let cluster = start().await;
     let (client, old, writer) = (cluster.client(0).await, cluster.client(0).await, cluster.client(0).await);
     create_busy_table(&writer).await;
+    make_big(&writer).await;
+    rows(&writer, &write(0)).await;
     // A round has no following if the last one's fetched all that `old` reads, and had ended before the next write.
     let (mut round, mut rounds_followed) = (0, 0);
     eventually("three rounds with following", async || {

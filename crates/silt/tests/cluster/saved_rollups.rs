@@ -13,7 +13,14 @@ const LONG_VIEW: &str =
     FROM (SELECT id % 2 AS odd, md5(id::text) || repeat('-', 470) AS k, sum(id) AS total FROM sales GROUP BY 1, 2) s";
 
 impl Shop {
-    fn saved_objects(&self) -> Vec<PathBuf> {
+    /// Its rollups are saved at no checkpoint from before the table was folded. Every row has moved since such a one, so a build beats a load.
+    pub async fn open_saving(query_nodes: usize, options: &[&str]) -> Self {
+        let shop = Self::without_views(query_nodes, &[&[QUICK], options].concat()).await;
+        shop.write("CREATE SNAPSHOT IF NOT EXISTS folded").await;
+        shop.with_views().await
+    }
+
+    pub fn saved_objects(&self) -> Vec<PathBuf> {
         let mut files = files_in(&self.cluster.dir.join("store"));
         files.retain(|path| path.extension().is_some_and(|extension| extension == "cells"));
         files.sort();
@@ -26,7 +33,7 @@ impl Shop {
     }
 
     /// Kills every query node, and starts it again with an empty folder.
-    async fn replace_fleet(&mut self, meanwhile: impl FnOnce(&Self)) {
+    pub async fn replace_fleet(&mut self, meanwhile: impl FnOnce(&Self)) {
         for (name, _) in &self.nodes {
             self.cluster.kill(name).await;
             self.cluster.wipe(name);
@@ -50,7 +57,7 @@ impl Shop {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_fleet_reads_only_the_changes_since_the_save() {
-    let mut shop = Shop::open(1, &[QUICK]).await;
+    let mut shop = Shop::open_saving(1, &[]).await;
     shop.await_saves(2.0).await;
     let saved = Vec::from_iter(shop.saved_objects().into_iter().map(|path| (std::fs::read(&path).unwrap(), path)));
     shop.write("UPDATE sales SET shop = 77, amount = amount + 1 WHERE id % 100 = 0").await;
@@ -72,7 +79,7 @@ async fn a_new_fleet_reads_only_the_changes_since_the_save() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rollups_that_are_saved_under_writes_are_exact_after_a_restart_of_the_cluster() {
-    let mut shop = Shop::open(2, &[QUICK]).await;
+    let mut shop = Shop::open_saving(2, &[]).await;
     let mut ids = 1..;
     for _ in 0..2 {
         let saves = shop.total("saves").await;
@@ -95,8 +102,26 @@ async fn rollups_that_are_saved_under_writes_are_exact_after_a_restart_of_the_cl
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_load_is_not_given_up_for_a_build_while_the_delta_is_away() {
+    let mut shop = Shop::open_saving(1, &[]).await;
+    shop.await_saves(2.0).await;
+    shop.cluster.kill("query-1").await;
+    for node in shop.cluster.status().await.nodes.iter().filter(|node| node.role == "delta") {
+        shop.cluster.kill(&node.name).await;
+    }
+    shop.cluster.start_node("query-1").await;
+    eventually("the rollups to be suspended", async || (shop.total("suspensions").await >= 2.0).then_some(())).await;
+    assert_eq!(shop.loads_and_builds().await, [0.0, 0.0]);
+
+    shop.cluster.up().await;
+    shop.nodes[0].1 = shop.cluster.client(0).await;
+    shop.await_use().await;
+    assert_eq!(shop.total("builds").await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_saved_rollup_that_is_damaged_foreign_or_incomplete_is_built_again() {
-    let mut shop = Shop::open(1, &[QUICK]).await;
+    let mut shop = Shop::open_saving(1, &[]).await;
     shop.write(LONG_VIEW).await;
     shop.await_saves(3.0).await;
     shop.replace_fleet(|_| {}).await;
@@ -104,15 +129,19 @@ async fn a_saved_rollup_that_is_damaged_foreign_or_incomplete_is_built_again() {
     assert_eq!(shop.loads_and_builds().await, [3.0, 0.0]);
 
     shop.replace_fleet(|shop| {
+        // The node may have been killed in a save, so a rollup may have objects at two checkpoints.
         let objects = shop.saved_objects();
-        let earlier = objects.iter().find(|path| path.to_str().unwrap().ends_with("-0.cells")).unwrap();
-        let small = Vec::from_iter(objects.iter().filter(|path| path.parent() != earlier.parent()));
-        std::fs::remove_file(earlier).unwrap();
-        let mut bytes = std::fs::read(small[0]).unwrap();
-        std::fs::write(small[1], &bytes).unwrap();
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
-        std::fs::write(small[0], &bytes).unwrap();
+        let rollup_of = |path: &PathBuf| path.parent().unwrap().parent().unwrap().to_owned();
+        let first_pages = Vec::from_iter(objects.iter().filter(|path| path.to_str().unwrap().ends_with("-0.cells")));
+        let small = Vec::from_iter(objects.iter().filter(|path| rollup_of(path) != rollup_of(first_pages[0])));
+        first_pages.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+        let foreign = std::fs::read(small[0]).unwrap();
+        for path in &small {
+            let mut damaged = std::fs::read(path).unwrap();
+            let middle = damaged.len() / 2;
+            damaged[middle] ^= 1;
+            std::fs::write(path, if rollup_of(path) == rollup_of(small[0]) { &damaged } else { &foreign }).unwrap();
+        }
     })
     .await;
     shop.await_long_view().await;

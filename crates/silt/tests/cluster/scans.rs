@@ -58,15 +58,40 @@ async fn a_scan_fetches_only_what_it_lacks() {
     fill(&client, "t", 0..20_000).await;
     let [store_bytes, first_bytes, _, dead] = totals(&client, sum, traffic).await;
     assert_eq!((store_bytes, dead), (0.0, 20_000.0));
+    // The new rows come either with the listing or after it.
+    let fetched_ahead = async || cluster.metric("query-1", "silt_scan_followed_bytes_total").await;
+    let before = fetched_ahead().await;
     fill(&client, "t", 20_000..20_010).await;
-    let [_, next_bytes, misses, _] = totals(&client, sum, traffic).await;
-    assert!(misses == 1.0 && next_bytes < 200.0 && first_bytes > 100_000.0, "{first_bytes}, then {next_bytes}");
+    let [_, scan_bytes, misses, _] = totals(&client, sum, traffic).await;
+    let next_bytes = scan_bytes + fetched_ahead().await - before;
+    assert!(misses <= 1.0 && (1.0..200.0).contains(&next_bytes), "{misses} misses, and {next_bytes} bytes");
+    assert!(first_bytes > 100_000.0, "{first_bytes}");
 
     // What a fold writes is fetched before anyone asks.
     let warmed = cluster.metric("query-1", "silt_scan_blocks_warmed_total").await;
     rows(&client, "CHECKPOINT").await;
     let has_warmed = async || cluster.metric("query-1", "silt_scan_blocks_warmed_total").await > warmed;
     eventually("the new file to be warmed", async || has_warmed().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_small_table_that_is_read_again_gets_its_new_rows_with_its_listing() {
+    let cluster = Cluster::with(&["--query-nodes=1", NO_TOP_UPS]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    rows(&client, "CREATE TABLE t (k INT PRIMARY KEY, v BIGINT) WITH (tablets = 2)").await;
+    let (mut random, mut model, mut without_a_call) = (StdRng::seed_from_u64(0), BTreeMap::new(), 0);
+    for _ in 0..60 {
+        let (key, value) = (random.random_range(0..8), random.random_range(-999..999) << random.random_range(0..9));
+        rows(&client, &format!("INSERT INTO t VALUES ({key}, {value})")).await;
+        model.insert(key, value);
+        let before = cluster.metric("query-1", "silt_scan_delta_bytes_total").await;
+        let expected = Vec::from_iter(model.iter().map(|(key, value): (_, &i64)| format!("{key}|{value}")));
+        assert_eq!(rows(&client, "SELECT k, v FROM t ORDER BY k").await, expected);
+        without_a_call += usize::from(cluster.metric("query-1", "silt_scan_delta_bytes_total").await == before);
+    }
+    // A scan fetches for itself a part's first tombstone, and whatever is late on a busy machine.
+    assert!(without_a_call >= 10, "only {without_a_call} scans had all that they needed");
 }
 
 #[tokio::test]

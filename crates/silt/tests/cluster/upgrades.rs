@@ -257,8 +257,16 @@ async fn a_newer_cluster_file_is_refused() {
 /// `since_16` made these.
 #[tokio::test]
 async fn the_past_and_the_backup_of_version_16_open_whole() {
-    let cluster =
-        unpack_with(&Path::new(FIXTURES).join("data-version-16.tar.gz"), &["--set=history.retention=876000h"]).await;
+    check_past_and_backup("data-version-16.tar.gz").await;
+}
+
+#[tokio::test]
+async fn the_past_and_the_backup_of_version_17_open_whole() {
+    check_past_and_backup("data-version-17.tar.gz").await;
+}
+
+async fn check_past_and_backup(archive: &str) {
+    let cluster = unpack_with(&Path::new(FIXTURES).join(archive), &["--set=history.retention=876000h"]).await;
     cluster.up().await;
     let client = cluster.client(0).await;
     let run = async |sql: &str| rows_with_retry(&client, sql).await;

@@ -84,6 +84,32 @@ async fn a_fleet_that_is_replaced_loads_the_newest_rows_and_little_else() {
 }
 
 #[tokio::test]
+async fn under_a_throttled_store_one_scan_fetches_the_columns_of_the_others() {
+    let (cluster, client) = with_events(&["--query-nodes=1", NO_TOP_UPS]).await;
+    rows(&client, "SET silt.reuse_aggregates = off").await;
+    let scan = |column: &str, from: u64| {
+        format!("SELECT sum({column} * at) FROM events WHERE at BETWEEN {from} AND {from} + 100000")
+    };
+    let fetched = async |sql: String| counters(&client, &sql, ["store_bytes"]).await[0].iter().sum::<f64>();
+    rows(&client, &scan("kind", 0)).await;
+    assert!(fetched(scan("amount", 0)).await > 0.0);
+
+    cluster.faults(r#"{"reads_per_second": 0}"#).await;
+    let lift = async {
+        let is_throttled = async || (cluster.metric("query-1", "silt_store_throttled_total").await > 0.0).then_some(());
+        eventually("the store to throttle", is_throttled).await;
+        cluster.faults("{}").await;
+    };
+    let refused = scan("kind", 1_000_000);
+    tokio::join!(rows_with_retry(&client, &refused), lift);
+    rows(&client, &scan("kind", 2_000_000)).await;
+    assert_eq!(fetched(scan("amount", 2_000_000)).await, 0.0);
+    let expected: u64 = (2_000_000..=2_100_000u64).map(|n| n * 7919 % 1_000_003 * n).sum();
+    assert_eq!(rows(&client, &scan("amount", 2_000_000)).await, [expected.to_string()]);
+    assert!(fetched(scan("unread", 2_000_000)).await > 0.0);
+}
+
+#[tokio::test]
 async fn a_killed_node_is_warm_again_from_its_own_disk() {
     let (cluster, client) = with_events(&["--query-nodes=1", "--set=fold.small_tablet_bytes=0"]).await;
     rows(&client, "ALTER SYSTEM SET folding = off").await;
@@ -202,6 +228,113 @@ async fn a_share_larger_than_the_cache_is_loaded_once_and_hottest_first() {
     let loaded = cluster.metric("query-1", "silt_cache_loaded_bytes_total").await;
     assert!((6e6..12.6e6).contains(&loaded), "{loaded}");
     assert_is_warm(&cluster.client(0).await, &recent).await;
+}
+
+#[tokio::test]
+async fn a_pass_checks_only_a_few_of_the_files_that_have_not_changed() {
+    const FILES: f64 = 2400.0;
+    let settings = "--set=fold.max_block_bytes=1,fold.small_tablet_bytes=0,cache.copy_bytes=0,\
+        engine.warming.top_up_interval=100ms,engine.warming.max_rechecked_vectors=400";
+    let cluster = Cluster::with(&[CALM_STORE[0], CALM_STORE[1], "--query-nodes=1", settings]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (k INT PRIMARY KEY, a INT, b INT, c INT) WITH (tablets = 4)").await;
+    rows(&client, &format!("INSERT INTO t SELECT n, n, n, n FROM generate_series(1, {FILES}) AS s (n)")).await;
+    rows_with_retry(&client, "CHECKPOINT").await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    rows(&client, "SET silt.reuse_aggregates = off").await;
+    assert_eq!(rows(&client, "SELECT count(*) FROM silt.files WHERE table_name = 't'").await, [FILES.to_string()]);
+    let metric = async |name| cluster.metric("query-1", &format!("silt_scan_{name}_total")).await;
+    eventually("the whole share to have been checked", async || {
+        rows(&client, "SELECT sum(a + b + c) FROM t").await;
+        (metric("vectors_checked").await >= 3.0 * FILES && metric("parts_checked").await >= FILES).then_some(())
+    })
+    .await;
+
+    let counts =
+        async || (metric("warming_passes").await, metric("vectors_checked").await, metric("parts_checked").await);
+    let before = counts().await;
+    eventually("ten more passes", async || (metric("warming_passes").await >= before.0 + 10.0).then_some(())).await;
+    let after = counts().await;
+    let [vectors, parts] = [after.1 - before.1, after.2 - before.2].map(|more| more / (after.0 - before.0));
+    assert!((1.0..500.0).contains(&vectors), "each pass checked {vectors} of {} vectors", 3.0 * FILES);
+    assert!((1.0..FILES / 2.0).contains(&parts), "each pass checked the tombstones of {parts} of {FILES} files");
+}
+
+#[tokio::test]
+async fn what_the_cache_has_lost_comes_back_although_no_file_has_changed() {
+    let settings = "--set=cache.memory_bytes=32MiB,cache.disk_bytes=0,cache.copy_bytes=0,\
+        engine.warming.top_up_interval=100ms,engine.warming.max_rechecked_vectors=16";
+    let (cluster, client) = with_events(&["--query-nodes=1", settings]).await;
+    let wide = "SELECT n, md5(n::text) FROM generate_series(1, 1200000) AS s (n)";
+    rows(&client, "CREATE TABLE wide (k BIGINT PRIMARY KEY, v TEXT) WITH (tablets = 2)").await;
+    rows_with_retry(&client, &format!("INSERT INTO wide {wide}")).await;
+    rows_with_retry(&client, "CHECKPOINT").await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    make_hot(&cluster, &client, &report_since(0)).await;
+    let metric = async |name| cluster.metric("query-1", name).await;
+    for _ in 0..8 {
+        rows(&client, "SELECT max(v || '') FROM wide").await;
+    }
+    rows(&client, "DROP TABLE wide").await;
+    let loaded = metric("silt_cache_loaded_bytes_total").await;
+    let grows_past = async |name, least| {
+        // Top-ups stop in a pool that has no queries.
+        rows(&client, "SELECT max(name) FROM kinds").await;
+        (metric(name).await > least).then_some(())
+    };
+    eventually("a lost block", async || grows_past("silt_cache_loaded_bytes_total", loaded + 1e6).await).await;
+    let passes = metric("silt_scan_warming_passes_total").await;
+    eventually("every file's turn", async || grows_past("silt_scan_warming_passes_total", passes + 17.0).await).await;
+    assert_is_warm(&client, &report_since(0)).await;
+}
+
+#[tokio::test]
+async fn memory_for_dead_rows_follows_each_nodes_own_blocks_and_any_node_can_still_read_any_block() {
+    // Each node has all of a small table, and this one must still be big once a quarter of it has been deleted.
+    const ALL_ROWS: u64 = 3_200_000;
+    let settings =
+        "--set=rosters.group_nodes=8,fold.small_tablet_bytes=0,fold.min_file_bytes=16MiB,history.retention=1h";
+    let (cluster, client) = with_events(&["--query-nodes=6", settings]).await;
+    add_events(&client, ROWS..ALL_ROWS).await;
+    let total = "SELECT count(*), sum(at) FROM events";
+    let without = |twentieths: u64| {
+        let live = || (0..ALL_ROWS).filter(|id| id % 20 >= twentieths);
+        [format!("{}|{}", live().count(), live().sum::<u64>())]
+    };
+    make_hot(&cluster, &client, total).await;
+    let working_set = cluster.metric("query-1", "silt_cache_working_set_bytes").await;
+    for step in 0..4 {
+        rows_with_retry(&client, &format!("DELETE FROM events WHERE id % 20 = {step}")).await;
+        assert_eq!(rows(&client, total).await, without(step + 1));
+        rows_with_retry(&client, "CHECKPOINT").await;
+        if step == 0 {
+            rows_with_retry(&client, "CREATE SNAPSHOT early").await;
+        }
+    }
+
+    // A block has two holders and a row has a bit. In order, each dead row would take eight bytes on each of the six nodes.
+    let one_copy_bytes = ALL_ROWS as f64 / 8.0;
+    eventually("the tombstones to be trimmed and counted", async || {
+        assert_eq!(rows(&client, total).await, without(4));
+        let sum = "SELECT coalesce(sum(value), 0) FROM silt.metrics WHERE name = 'silt_cache_tombstone_bytes'";
+        let held: f64 = rows(&client, sum).await[0].parse().unwrap();
+        let counted = cluster.metric("query-1", "silt_cache_working_set_bytes").await - working_set;
+        ((one_copy_bytes..3.0 * one_copy_bytes).contains(&held) && counted >= one_copy_bytes / 2.0).then_some(())
+    })
+    .await;
+
+    // No node has a whole bitmap now, so a joiner puts its own blocks together, and a node that scans alone all of them.
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    rows_with_retry(&client, "DELETE FROM events WHERE id % 20 = 4").await;
+    cluster.faults(r#"{"outage": true}"#).await;
+    cluster.scale(7).await;
+    assert_eq!(rows(&client, total).await, without(5));
+    rows(&client, "SET silt.distribute = never").await;
+    assert_eq!(rows(&client, total).await, without(5));
+    assert!(cluster.metric("query-1", "silt_scan_tombstone_refills_total").await > 0.0);
+    cluster.faults("{}").await;
+    rows(&client, "RESET silt.distribute; SET silt.as_of = 'early'").await;
+    assert_eq!(rows(&client, total).await, without(1));
 }
 
 #[tokio::test]

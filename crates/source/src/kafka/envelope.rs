@@ -2,7 +2,6 @@
 //!
 //! A schema is most of a record's bytes, and is nearly always the last one's. So it is only compared, and parsed when it is new.
 
-use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,17 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use silt_core::catalog::{ChangeVersion, OriginTable, SourceOptions};
+use silt_core::catalog::{ChangeVersion, OriginTable, SentColumn, SourceOptions};
 use silt_core::{ColumnType, Result};
 
 use super::batches::{KafkaRecord, KeyChangeHalf};
 use super::json::{ConnectSchema, JsonMembers, no_envelope, parse, text_of, unwrapped};
-use super::shapes::{self, DeclaredColumn, Forerunner, KEY_REMEDY};
-use super::stamp::{RecordStamp, compare_at_best, hash_of, is_postgres};
-use super::values::{
-    SentSpelling, is_array_of_enums, is_blank, is_respelled, is_rough_interval, is_unavailable, may_lack_stand_in,
-};
-use crate::postgres::describe::FoundTable;
+use super::shapes::{self, DeclaredColumn, KEY_REMEDY};
+use super::stamp::{RecordStamp, hash_of, is_postgres};
+use super::values::{SentSpelling, is_blank, is_respelled, is_rough_interval, is_unavailable, may_lack_stand_in};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::cannot_follow;
 
@@ -48,23 +44,15 @@ pub(super) enum TopicChange {
     Truncate,
     /// It is a tombstone with no key.
     Nothing,
-    /// The record can be read once the table has become this.
-    Outgrown(Box<FoundTable>),
-}
-
-/// The value of a column in the records that are older than it.
-struct Backfill {
-    column: usize,
-    added_by: ChangeVersion,
-    text: Bytes,
+    /// The record can be read once the table has [grown](shapes::grown) for these columns.
+    Outgrown(Vec<DeclaredColumn>),
 }
 
 struct KnownSchema {
     json: Box<[u8]>,
     /// For each of the table's columns.
     spellings: Arc<[SentSpelling]>,
-    /// The places in the table of its own columns.
-    columns: Arc<[usize]>,
+    columns: Arc<[SentColumn]>,
 }
 
 enum SpelledValue {
@@ -77,26 +65,22 @@ pub(super) struct TopicReader {
     table: Arc<OriginTable>,
     options: SourceOptions,
     columns: HashMap<String, usize>,
-    backfills: Vec<Backfill>,
     schemas: Vec<KnownSchema>,
     /// That of the last key, so that the next need not be parsed.
     key_schema: Vec<u8>,
     text: Vec<u8>,
     values: Vec<SpelledValue>,
-    /// Those of the last change's schema, by their places in the table.
-    pub sent_columns: Arc<[usize]>,
-    /// It is looked up only when the table has gained a column.
-    pub forerunner: Option<Forerunner>,
+    /// Those of the last row or delete. A delete without a schema tells none.
+    pub sent_columns: Arc<[SentColumn]>,
+    /// The members of the last object that was read as a row, and those of the last new row without a schema.
+    members: Vec<SentColumn>,
+    usual_members: Arc<[SentColumn]>,
 }
 
 impl TopicReader {
     pub fn new(table: &Arc<OriginTable>, options: &SourceOptions) -> Self {
         let columns = table.columns.iter().map(|column| column.name.clone()).zip(0..).collect();
-        let backfills = shapes::histories(table).into_iter().enumerate().filter_map(|(column, history)| {
-            Some(Backfill { column, added_by: history.added_by?, text: history.backfill?.into() })
-        });
         Self {
-            backfills: backfills.collect(),
             key_schema: Vec::new(),
             table: table.clone(),
             options: options.clone(),
@@ -105,7 +89,8 @@ impl TopicReader {
             text: Vec::new(),
             values: Vec::new(),
             sent_columns: Arc::default(),
-            forerunner: None,
+            members: Vec::new(),
+            usual_members: Arc::default(),
         }
     }
 
@@ -139,13 +124,9 @@ impl TopicReader {
         let known = match self.schemas.iter().position(|known| *known.json == *schema) {
             Some(place) => &self.schemas[place],
             None if let Some(declared) = ConnectSchema::read(text_of(schema)?)? => {
-                let mut columns = DeclaredColumn::of_envelope(declared)?;
-                for (column, (_, json)) in columns.iter_mut().zip(envelope.after.iter().flat_map(|after| &after.0)) {
-                    column.is_unchanged = is_unavailable(json);
-                }
-                let is_shard = self.options.shard_column.is_some();
-                match shapes::grown(&self.table, &columns, is_shard, version, self.forerunner.as_ref())? {
-                    Some(grown) => return Ok(TopicChange::Outgrown(grown.into())),
+                let columns = DeclaredColumn::of_envelope(declared)?;
+                match shapes::grown(&self.table, &columns, self.options.shard_column.is_some())? {
+                    Some(_) => return Ok(TopicChange::Outgrown(columns)),
                     None => self.learn(schema, columns),
                 }
             }
@@ -162,6 +143,12 @@ impl TopicReader {
                          ALTER SOURCE with RECOPY TABLE")))?;
                 let is_update = op == "u" || record.half == Some(KeyChangeHalf::Create);
                 let mut row = self.row(&after, &spellings, is_update, Some(version))?;
+                if self.sent_columns.is_empty() {
+                    if *self.usual_members != self.members {
+                        self.usual_members = self.members.as_slice().into();
+                    }
+                    self.sent_columns = self.usual_members.clone();
+                }
                 if is_update && (version.log == 0 || is_postgres(version)) {
                     self.doubt_nulls(&mut row, &spellings, before)?;
                 }
@@ -184,9 +171,9 @@ impl TopicReader {
             return Ok(());
         }
         let JsonMembers(before) = parse(before.map_or("{}", RawValue::get))?;
-        for ((value, column), spelling) in nulls {
+        for ((value, column), _) in nulls {
             if !before.iter().any(|(name, json)| *name == column.name && !matches!(*json, "null" | "[]")) {
-                *value = SentValue::NullOrUnchanged { is_of_enums: is_array_of_enums(spelling) };
+                *value = SentValue::NullOrUnchanged;
             }
         }
         Ok(())
@@ -202,12 +189,6 @@ impl TopicReader {
         }
         let has_blank_key = before.0.iter().filter(|(name, _)| is_key(name)).all(|(_, json)| is_blank(json));
         Ok(Some((self.row(&before, &spellings, false, None)?, has_blank_key)))
-    }
-
-    /// What an update tells of the row that it has replaced.
-    pub fn updated_row(&mut self, record: &KafkaRecord) -> Result<Option<SentRow>> {
-        let Some((before, spellings)) = self.before(record)? else { return Ok(None) };
-        self.row(&before, &spellings, true, None).map(Some)
     }
 
     fn before<'a>(&self, record: &'a KafkaRecord) -> Result<Option<(JsonMembers<'a>, Arc<[SentSpelling]>)>> {
@@ -231,7 +212,7 @@ impl TopicReader {
     }
 
     fn learn(&mut self, schema: &[u8], declared: Vec<DeclaredColumn>) -> &KnownSchema {
-        let columns = declared.iter().filter_map(|column| self.columns.get(&column.name).copied()).collect();
+        let columns = shapes::sent_columns(&self.table, &declared);
         let mut declared = HashMap::<_, _>::from_iter(declared.into_iter().map(|column| (column.name.clone(), column)));
         let follows_type = |at: usize| self.table.topic.columns.get(at).is_some_and(|it| it.follows_type);
         let spellings =
@@ -281,13 +262,15 @@ impl TopicReader {
         is_update: bool,
         version: Option<&ChangeVersion>,
     ) -> Result<SentRow> {
-        let Self { table, columns, backfills, text, values, .. } = self;
+        let Self { table, columns, text, values, members: places, .. } = self;
+        places.clear();
         text.clear();
         values.clear();
         values.resize_with(table.columns.len(), || SpelledValue::Absent);
         for (usual, (name, json)) in members.0.iter().enumerate() {
             let is_in_order = table.columns.get(usual).is_some_and(|column| column.name == *name);
             let column = if is_in_order { Some(usual) } else { columns.get(&**name).copied() };
+            places.extend(column.map(|place| SentColumn { place: place as u16, ty: None, is_in_millis: false }));
             match (column, *json) {
                 (None, "null") => {}
                 (None, _) => {
@@ -315,13 +298,6 @@ impl TopicReader {
                         .map_err(|error| error.context(format!("{}.{name}", table.name)))?;
                     values[column] = SpelledValue::Text(start..text.len());
                 }
-            }
-        }
-        let is_newer =
-            |it: &&Backfill| version.is_some_and(|own| compare_at_best(own, &it.added_by) != Ordering::Greater);
-        for backfill in backfills.iter().filter(is_newer) {
-            if let absent @ SpelledValue::Absent = &mut values[backfill.column] {
-                *absent = SpelledValue::Other(SentValue::Text(backfill.text.clone()));
             }
         }
         let text = Bytes::copy_from_slice(text);

@@ -11,6 +11,8 @@
 //! Partitions are read at their own pace, so a lower position alone says nothing. Nor does it in MySQL, where a change has the time
 //! at which its statement began.
 //!
+//! A table's logs get new numbers when it has met a restore, and another table's do not. So here a log goes by its connector.
+//!
 //! A position is the last commit that its own connector has seen. Connectors with one name pass for one log, so nothing is compared once
 //! two runs of Connect have been seen to write it at the same time.
 
@@ -18,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use silt_core::catalog::ChangeVersion;
 
-use super::stamp::{RecordStamp, is_postgres, precedes};
+use super::stamp::{RecordStamp, in_log_of, is_postgres, precedes};
 
 /// A commit takes its time just before its position, so the two orders may differ by so much.
 const COMMIT_MICROS: u64 = 1_000_000;
@@ -69,7 +71,9 @@ impl LogEnds {
             runs.iter().any(|run| run.id != id && run.first_micros < last_micros && first_micros < run.last_micros);
     }
 
-    pub fn note(&mut self, change: &ChangeVersion) {
+    /// Without a connector, the change is compared only with those of its own log.
+    pub fn note(&mut self, change: &ChangeVersion, connector: Option<u32>) {
+        let change = &connector.map_or(*change, |connector| in_log_of(connector, change));
         if is_postgres(change) && !change.is_snapshot && change.changed_at_micros >= self.last_reset_micros {
             let furthest = self.furthest.entry(change.log).or_insert(*change);
             if precedes(furthest, change) {
@@ -82,7 +86,12 @@ impl LogEnds {
         }
     }
 
-    pub fn has_gone_back(&self, RecordStamp { version, is_understated, .. }: &RecordStamp) -> bool {
+    pub fn has_gone_back(&self, RecordStamp { version, is_understated, connector, .. }: &RecordStamp) -> bool {
+        !(self.has_namesakes || version.is_snapshot || *is_understated)
+            && [*version, in_log_of(*connector, version)].iter().any(|it| self.is_behind_an_end(it))
+    }
+
+    fn is_behind_an_end(&self, version: &ChangeVersion) -> bool {
         let reach = version.position.max(version.step);
         let is_older = |other: &&ChangeVersion| {
             version.changed_at_micros > other.changed_at_micros.saturating_add(COMMIT_MICROS)
@@ -95,6 +104,6 @@ impl LogEnds {
             .get(&version.log)
             .filter(is_older)
             .is_some_and(|it| it.position < version.position && reach < it.step);
-        (is_behind || is_within) && !(self.has_namesakes || version.is_snapshot || *is_understated)
+        is_behind || is_within
     }
 }

@@ -1,11 +1,13 @@
 //! Mirrors the tables whose changes Debezium writes to Kafka, one topic for each.
 //!
 //! ```text
-//! cluster ─▶ batches ─▶ partition ─▶ stamp, merge ─▶ repeats ─▶ envelope, values ─▶ follow ─▶ a commit, with the offsets
+//! cluster ─▶ batches ─▶ partition ─▶ stamp, merge ─▶ repeats ─▶ envelope, values ─▶ senders ─▶ follow ─▶ a commit, with the offsets
 //! ```
 //!
 //! The offsets are in Silt's log, so there is no consumer group, and Kafka is only read. A topic has no snapshot apart from its changes:
 //! a copy is a reading from its beginning.
+//!
+//! Nothing is guessed. A column that some rows' records did not carry is held, and the source stops before a record with two meanings.
 
 mod batches;
 mod cluster;
@@ -18,7 +20,7 @@ mod key_changes;
 mod log_ends;
 mod lookups;
 mod merge;
-mod older_rows;
+mod own_rows;
 mod partition;
 mod position;
 mod prepare;
@@ -28,9 +30,9 @@ mod rewinds;
 mod rounds;
 mod samples;
 mod sasl;
+mod senders;
 mod shapes;
 mod stamp;
-mod suspicions;
 mod topics;
 mod upgrade;
 mod values;
@@ -38,3 +40,4 @@ mod values;
 pub(crate) use self::rounds::mirror;
 pub use self::topics::table_of_topic;
 pub(crate) use self::topics::{add_topics, identify, topic_of_table};
+pub(crate) use self::upgrade::upgrade;

@@ -35,7 +35,8 @@ pub(super) struct FetchTime {
 pub(super) struct PartitionReader {
     pub topic: String,
     pub number: i32,
-    table: String,
+    /// Quoted, as a statement needs it.
+    pub table: String,
     /// That of its table, among the source's.
     pub place: usize,
     skipped: Vec<SkippedRecords>,
@@ -62,7 +63,6 @@ pub(super) struct PartitionReader {
     pub stamp: Option<RecordStamp>,
     /// If its records may have to wait for other partitions, it is given only so many bytes at a time.
     pub share_bytes: Option<usize>,
-    /// A copy expects holes: a row whose earlier records are gone is not in it.
     pub is_copying: bool,
     /// Whether some that Debezium sent may never be read.
     pub may_lack_records: bool,
@@ -210,6 +210,9 @@ impl PartitionReader {
             // Records that wait would otherwise keep the whole of their reply in memory.
             bytes = Bytes::copy_from_slice(&bytes);
         }
+        // Compaction that is ahead of a copy removes all of a key's older records. But it may have overtaken those of an earlier reply.
+        let has_older_records =
+            !self.is_copying || self.taken.witness.is_some() || !self.records.is_empty() || !self.batches.is_empty();
         let arrival = RecordArrival { at: Instant::now(), whole_at: self.fetched.whole_at };
         while let Some(mut batch) = KafkaBatch::split_from(&mut bytes, arrival)? {
             while let Some(begun) = aborted.pop_if(|transaction| transaction.first_offset <= batch.last_offset) {
@@ -222,7 +225,7 @@ impl PartitionReader {
                 self.check_no_delete_forgotten(asked)?;
                 self.fetched.holes_until = reply.last_stable_offset;
                 self.taken.holes_until = reply.last_stable_offset;
-                if !self.is_copying {
+                if has_older_records {
                     self.fetched.thinned_until = reply.last_stable_offset;
                     self.taken.thinned_until = reply.last_stable_offset;
                 }

@@ -34,7 +34,7 @@ pub(super) struct PartitionPosition {
     pub whole_at: UnixMillis,
     /// A record before this offset may have taken the place of one that compaction removed unread.
     pub thinned_until: i64,
-    /// The same, but a copy counts too, and so do the records that Kafka had deleted before that began.
+    /// The same, but the first reply of a copy counts too, and so do the records that Kafka had deleted before that began.
     pub holes_until: i64,
     /// The last changes that were left for [Connect to send again](super::rewinds).
     pub put_off: PutOffChanges,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use silt_core::catalog::{MirrorState, OriginTable};
-use silt_core::{ColumnDefault, Result, Schema, TableId, UnixMillis, Value};
+use silt_core::catalog::{MirrorState, OriginTable, QuestionKind, SenderProgress, TopicAnswer, UnmarkedRows};
+use silt_core::{ColumnDefault, Result, Schema, UnixMillis, Value};
 use silt_log::ddl::SourceEvent;
 
 use super::batches::KafkaRecord;
@@ -13,9 +13,7 @@ use super::cluster::{EARLIEST, KafkaCluster, LATEST};
 use super::partition::PartitionReader;
 use super::position::PartitionPosition;
 use super::repeats::{TakenChanges, TopicFacts};
-use super::suspicions::columns::ColumnSuspicions;
-use super::suspicions::snapshots::RowCensus;
-use super::{older_rows, samples, shapes, upgrade};
+use super::{own_rows, samples, shapes, upgrade};
 use crate::rewrite;
 use crate::run::{SourceRun, cannot_follow, table_in};
 
@@ -24,21 +22,6 @@ const MIN_SHARE_BYTES: usize = 32 << 10;
 /// A source keeps one recent key for so many of the bytes that it may gather.
 const BYTES_PER_RECENT_KEY: usize = 40;
 const MIN_RECENT_KEYS: usize = 400;
-
-/// What a table has learned from the records that it has taken.
-pub(super) struct TopicMemory {
-    pub taken: TakenChanges,
-    pub columns: ColumnSuspicions,
-    pub since_restart: RowCensus,
-    pub since_doubt: RowCensus,
-    /// Whether the table is known to have had rows before its source. Of an upgraded one, neither that nor the opposite is known.
-    pub had_rows: bool,
-}
-
-/// It is stored among the offsets, so a new copy is without it.
-fn had_rows_name(table: TableId) -> String {
-    format!("{} had rows", table.0)
-}
 
 pub(super) fn topic_names(run: &SourceRun) -> Vec<String> {
     run.source.tables.iter().map(|table| &table.origin.topic.name).chain(&run.source.awaited_topics).cloned().collect()
@@ -93,7 +76,7 @@ async fn check_witnesses(cluster: &mut KafkaCluster, table: &OriginTable, reader
 pub(super) async fn readers(
     run: &mut SourceRun,
     cluster: &mut KafkaCluster,
-) -> Result<(Vec<PartitionReader>, Vec<TopicMemory>)> {
+) -> Result<(Vec<PartitionReader>, Vec<TakenChanges>)> {
     begin_copies(run, cluster).await?;
     let mut stored = BTreeMap::from_iter(run.node.log().offsets(run.claim.task).await?);
     let (mut readers, mut taken, mut changes) = (Vec::<PartitionReader>::new(), Vec::new(), Vec::new());
@@ -147,10 +130,9 @@ pub(super) async fn readers(
         if has_passed_records {
             check_witnesses(cluster, &table.origin, own).await?;
         }
-        let is_upgraded = has_passed_records && own.iter().all(|it| it.committed.witness.is_none());
-        if is_upgraded && topic.columns.is_empty() {
-            let is_new = topic.has_all_rows || stored.contains_key(&had_rows_name(table.target()));
-            upgrade::learn_types(run, cluster, own, is_new).await?;
+        let senders = topic.senders.as_ref();
+        if has_passed_records && senders.is_some_and(upgrade::has_taken_nothing) {
+            upgrade::learn_from_records(run, cluster, own).await?;
         }
         if has_passed_records && own.iter().any(|it| it.committed.whole_at == UnixMillis(0)) {
             upgrade::learn_times(cluster, &table.origin, own, run.now()).await?;
@@ -160,24 +142,15 @@ pub(super) async fn readers(
             partitions: own.len(),
             has_passed_records,
             has_all_rows: topic.has_all_rows && topic.skipped.is_empty(),
-            may_have_older_rows: !topic.has_all_rows,
+            truncations: senders
+                .iter()
+                .flat_map(|it| &it.senders)
+                .filter_map(|it| Some((it.id, it.taken.truncation?)))
+                .collect(),
             truncation: topic.truncation,
             recent_keys,
         };
-        let mut memory = TopicMemory {
-            taken: TakenChanges::take_from(&mut stored, table.target(), facts),
-            columns: ColumnSuspicions::take_from(&mut stored, table.target()),
-            since_restart: RowCensus::take_from(&mut stored, table.target(), "restart"),
-            since_doubt: RowCensus::take_from(&mut stored, table.target(), "doubt"),
-            had_rows: stored.remove(&had_rows_name(table.target())).is_some(),
-        };
-        if is_upgraded && !topic.has_all_rows && !memory.had_rows && memory.columns.is_empty() {
-            upgrade::learn_last_records(run, cluster, own, &mut memory.columns, &mut memory.since_restart).await?;
-            // The next record may make the table grow before it is taken, and its new columns would then seem to be former ones.
-            changes.extend(memory.columns.take_uncommitted());
-            changes.extend(memory.since_restart.take_uncommitted());
-        }
-        taken.push(memory);
+        taken.push(TakenChanges::take_from(&mut stored, table.target(), facts));
     }
     // The rest belong to tables that have left the source, or have been replaced.
     changes.extend(stored.into_keys().map(|name| (name, 0)));
@@ -192,13 +165,30 @@ pub(super) async fn readers(
 /// The schema with the types that the table is to have. It keeps what a user has chosen otherwise, such as an `order_by`.
 fn retyped(schema: &Schema, table: &OriginTable) -> Schema {
     let mut schema = schema.clone();
-    for (column, new) in schema.columns.iter_mut().zip(&table.columns).filter(|(old, new)| old.ty != new.held_as) {
+    for column in &mut schema.columns {
+        let Some(new) = table.columns.iter().find(|it| it.name == column.name && it.held_as != column.ty) else {
+            continue;
+        };
         column.ty = new.held_as;
         column.backfill = Value::Null;
         column.default = ColumnDefault::Constant(Value::Null);
         column.second_digits = None;
     }
     schema
+}
+
+/// The columns of which an operator has said that they have become texts follow their records' types from now on.
+fn take_texts(table: &mut OriginTable) {
+    shapes::note_types(table, &[]);
+    let answers = table
+        .topic
+        .answers
+        .iter()
+        .filter(|it| (it.question.kind, it.answer) == (QuestionKind::Text, TopicAnswer::Recopy));
+    let names = Vec::from_iter(answers.flat_map(|it| &it.question.columns));
+    for (column, history) in table.columns.iter().zip(&mut table.topic.columns) {
+        history.follows_type |= names.contains(&&column.name);
+    }
 }
 
 /// A first copy goes straight to its table. A later one goes to a hidden table, or if it is a shard's, beside its old rows.
@@ -216,17 +206,24 @@ async fn begin_copies(run: &mut SourceRun, cluster: &KafkaCluster) -> Result<()>
         let id = cluster.layout.topic(&origin.topic.name)?.id();
         if origin.topic.id != id && !origin.topic.id.is_empty() {
             origin.topic.skipped.clear();
+            // The others are about offsets, or about snapshots that the topic no longer has.
+            origin
+                .topic
+                .answers
+                .retain(|it| it.question.kind == QuestionKind::Text || it.answer == TopicAnswer::AlwaysNull);
             origin.topic.truncation = None;
         }
         origin.topic.id = id;
         if table.state == MirrorState::Stale {
             origin.topic.was_awaited = false;
             origin.topic.has_all_rows = true;
-            shapes::begin_copy(&mut origin);
+            take_texts(&mut origin);
         } else if !origin.topic.has_all_rows {
-            origin.topic.has_all_rows = !older_rows::has_rows(run, table.mirror).await?;
+            origin.topic.has_all_rows = !own_rows::has_any(run, table.mirror, None).await?;
         }
-        let had_rows = !origin.topic.has_all_rows;
+        let senders = origin.topic.senders.get_or_insert_default();
+        senders.unmarked = if origin.topic.has_all_rows { UnmarkedRows::None } else { UnmarkedRows::Given };
+        senders.senders.iter_mut().for_each(|sender| sender.taken = SenderProgress::default());
         described.push((place, Arc::new(origin)));
         if table.state == MirrorState::Stale && source.options.shard_column.is_none() {
             let mirror = table_in(transaction.workspace(), table.mirror).await?;
@@ -240,7 +237,6 @@ async fn begin_copies(run: &mut SourceRun, cluster: &KafkaCluster) -> Result<()>
         let prefix = format!("{} ", table.mirror.0);
         let own = stored.iter().filter(|(name, _)| name.starts_with(&prefix));
         transaction.workspace().offsets.extend(own.map(|(name, _)| (name.clone(), 0)));
-        transaction.workspace().offsets.extend(had_rows.then(|| (had_rows_name(table.mirror), 1)));
         in_place.push(place);
     }
     for event in

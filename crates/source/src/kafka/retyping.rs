@@ -1,6 +1,7 @@
 //! A column that needs a type to which it cannot be widened, as when an `INT` has become `TEXT`, gets that by a new copy.
 //!
 //! Until the copy is in, the mirror keeps its old types, and only the source's description of the table has the new ones.
+//! The copy converts the older values, but the database may have done that otherwise, so it holds the column.
 
 use silt_core::catalog::{MirrorState, OriginTable};
 use silt_core::{Result, Value};
@@ -51,6 +52,20 @@ pub(super) async fn needs_copy(
     retype_mirror(run, &mut trial, reader.place, grown).await.map(|()| true)
 }
 
+/// The table with the types of `grown`. Its copy finds the new columns for itself.
+pub(super) fn for_copy(known: &OriginTable, grown: &OriginTable) -> Box<OriginTable> {
+    let mut table = Box::new(grown.clone());
+    table.columns.truncate(known.columns.len());
+    table.topic.columns.truncate(known.columns.len());
+    // An upgrade may not have learned which types were sent, and the copy must still see this change.
+    let senders = table.topic.senders.iter_mut().flat_map(|it| &mut it.senders);
+    for sent in senders.flat_map(|sender| &mut sender.columns) {
+        let [old, new] = [known, grown].map(|it| it.columns[usize::from(sent.place)].held_as);
+        sent.ty = sent.ty.or((old != new).then_some(old));
+    }
+    table
+}
+
 /// Gives a mirror that is about to be replaced the types of its copy, so that its views follow.
 pub(super) async fn retype_mirror(
     run: &SourceRun,
@@ -59,7 +74,9 @@ pub(super) async fn retype_mirror(
     copy: &OriginTable,
 ) -> Result<()> {
     let mirror = table_in(transaction.workspace(), run.source.tables[place].mirror).await?;
-    let retyped = mirror.schema.columns.iter().zip(&copy.columns).filter(|(old, new)| old.ty != new.held_as);
+    let both = copy.columns.iter().filter_map(|new| Some((mirror.schema.column_named(&new.name)?, new)));
+    // No view can use an unshown column.
+    let retyped = both.filter(|(old, new)| old.ty != new.held_as && !mirror.schema.is_unshown(old.id));
     let drops = retyped.clone().map(|(old, _)| Alteration::DropColumn { name: old.name.clone(), if_exists: false });
     let alterations = drops.chain(retyped.map(|(_, new)| columns::addition(new, Value::Null))).collect();
     install::alter_emptied(run, transaction, mirror.id, alterations).await

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use silt_core::Result;
-use silt_core::catalog::{OriginTable, SourceState};
+use silt_core::catalog::SourceState;
 use silt_log::ddl::SourceEvent;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -15,7 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::cluster::KafkaCluster;
 use super::follow::{FollowerEnding, OffsetLimits, TopicFollower};
 use super::shapes::redescribe;
-use super::{older_rows, prepare, topics};
+use super::{prepare, topics};
+use crate::held;
 use crate::run::{SourceRun, cannot_follow, is_lasting};
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
@@ -43,11 +44,17 @@ pub(crate) async fn mirror(run: &mut SourceRun) -> Result<()> {
 async fn follow(run: &mut SourceRun, tried: &mut OffsetLimits, changes_per_commit: Option<usize>) -> Result<()> {
     let mut cluster = prepare::connect(run).boxed().await?;
     let (mut readers, taken) = prepare::readers(run, &mut cluster).boxed().await?;
-    older_rows::fill(run).boxed().await?;
     for reader in readers.iter_mut().filter(|_| changes_per_commit.is_some()) {
         reader.limit = tried.get(&(reader.place, reader.number)).copied().unwrap_or(0);
     }
     let survey = keep_surveying(cluster.fork(), prepare::topic_names(run), run.source.awaited_topics.clone());
+    let due = held::until_due(run.clone());
+    let survey = async {
+        tokio::select! {
+            ending = survey => ending,
+            outcome = due => outcome.map(|()| FollowerEnding::Outdated),
+        }
+    };
     let mut follower = TopicFollower::new(run, cluster, readers, taken, changes_per_commit);
     let outcome = follower.run(AbortOnDropHandle::new(tokio::spawn(survey))).boxed().await;
     match follower.conclude(outcome, tried).await? {
@@ -63,19 +70,21 @@ async fn follow(run: &mut SourceRun, tried: &mut OffsetLimits, changes_per_commi
             let drop_copies = SourceEvent::CopyBegun(Vec::new());
             redescribe(run, place, |origin| *origin = *table, [SourceEvent::Stale(vec![place]), drop_copies]).await
         }
-        FollowerEnding::Reset { place, at_micros, doubt } => {
-            let note_reset = |origin: &mut OriginTable| origin.topic.resets_at_micros.push(at_micros);
-            let Some(doubt) = doubt else { return redescribe(run, place, note_reset, []).await };
-            // The commit that lets the next run go on also stops this one, so that no crash can hide it.
+        FollowerEnding::Reset { place, at_micros } => {
+            redescribe(run, place, |origin| origin.topic.resets_at_micros.push(at_micros), []).await
+        }
+        FollowerEnding::Asked { place, question, message } => {
+            // A record that was being written may have left changes in the source that were never committed.
+            run.reread().await?;
             let current_at = run.progress(|progress| progress.current_at);
             let stop = SourceEvent::Report {
                 state: SourceState::Failed,
-                error: Some(format!("stopped: {doubt}")),
+                error: Some(format!("stopped: {message}")),
                 current_at,
             };
-            redescribe(run, place, note_reset, [stop]).await?;
+            redescribe(run, place, |origin| origin.topic.question = Some(*question), [stop]).await?;
             tried.clear();
-            Err(cannot_follow(doubt))
+            Err(cannot_follow(message))
         }
     }
 }

@@ -49,8 +49,8 @@ pub(super) struct RecordStamp {
     pub fingerprint: Option<u64>,
     /// A hash of the name of its table, since several may share a topic.
     pub table: u32,
-    /// The same for the table's schema.
-    pub schema: u32,
+    /// The same for its connector, and in PostgreSQL for that one's database.
+    pub connector: u32,
     /// Its position in PostgreSQL's log, or zero if it is from another database.
     pub lsn: u64,
     /// Debezium knows no commit before its first, so that one's position may be too low.
@@ -59,35 +59,8 @@ pub(super) struct RecordStamp {
     pub is_of_one_read: bool,
     /// Whether it is its table's last row in such a snapshot.
     pub ends_snapshot: bool,
-    /// It is set only for a `TRUNCATE`.
-    pub topic_naming: TopicNaming,
-}
-
-/// How far a topic's name is that of a record's table.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) enum TopicNaming {
-    /// It ends with the table's schema and name, as when nothing routes the records.
-    Qualified,
-    /// It has the table's name, which shards may share.
-    Unqualified,
-    #[default]
-    Unrelated,
-}
-
-impl TopicNaming {
-    fn of(topic: &str, source: &EnvelopeSource) -> Self {
-        // Debezium replaces the characters that Kafka refuses, and its delimiter is a setting.
-        let plain = |name: &str| name.replace(|it: char| !it.is_ascii_alphanumeric(), "").to_ascii_lowercase();
-        let schema = if source.schema.0.is_some() { source.schema } else { source.db };
-        let (topic, table) = (plain(topic), plain(source.table.text()));
-        if source.table.0.is_none() || topic.ends_with(&(plain(schema.text()) + &table)) {
-            Self::Qualified
-        } else if topic.contains(&table) {
-            Self::Unqualified
-        } else {
-            Self::Unrelated
-        }
-    }
+    /// For a `TRUNCATE`, whether the topic has the name that Debezium gives that of its table alone.
+    pub has_own_topic: bool,
 }
 
 #[derive(Deserialize)]
@@ -202,16 +175,14 @@ impl RecordStamp {
         let table = digest([source.name, source.db, source.schema, source.table].map(|it| it.text().as_bytes()));
         Some(Self {
             kind,
-            topic_naming: if kind == RecordKind::Truncate {
-                TopicNaming::of(topic, &source)
-            } else {
-                TopicNaming::default()
-            },
+            has_own_topic: kind == RecordKind::Truncate && source.is_named_by(topic),
             key,
             version,
             fingerprint,
             table,
-            schema: digest([source.name, source.db, source.schema].map(|it| it.text().as_bytes())),
+            connector: digest(
+                [source.name.text(), if is_postgres(&version) { source.db.text() } else { "" }].map(str::as_bytes),
+            ),
             lsn: source.lsn.number().unwrap_or(0),
             is_understated,
             is_of_one_read: ["first", "true", "last"].iter().any(|word| source.snapshot.text().starts_with(word)),
@@ -221,6 +192,14 @@ impl RecordStamp {
 }
 
 impl EnvelopeSource<'_> {
+    /// Debezium replaces the characters that Kafka refuses. Records that name no table can only have one sender.
+    fn is_named_by(&self, topic: &str) -> bool {
+        let schema = if self.schema.0.is_some() { self.schema } else { self.db };
+        let name = [self.name, schema, self.table].map(SourceField::text).join(".");
+        self.table.0.is_none()
+            || name.replace(|it: char| !it.is_ascii_alphanumeric() && !".-".contains(it), "_") == topic
+    }
+
     fn postgres_sequence(&self) -> Option<(Option<u64>, u64)> {
         let JsonText(list) = serde_json::from_str(self.sequence.0?.get()).ok()?;
         let (last_commit, lsn): (Option<&str>, &str) = serde_json::from_str(&list).ok()?;
@@ -245,6 +224,11 @@ impl EnvelopeSource<'_> {
 
 pub(super) fn is_postgres(version: &ChangeVersion) -> bool {
     version.log & POSTGRES != 0
+}
+
+/// The same change, in a log that stands for all those of its connector.
+pub(super) fn in_log_of(connector: u32, version: &ChangeVersion) -> ChangeVersion {
+    ChangeVersion { log: connector << 2 | version.log & (POSTGRES | MYSQL), ..*version }
 }
 
 /// When a snapshot of one reading was made, by the database's clock. MySQL's passes through a time zone, which may be set wrongly.

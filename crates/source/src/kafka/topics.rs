@@ -209,7 +209,7 @@ fn adopt(table: &mut OriginTable, mirror: &Table, shard_column: Option<&str>) ->
         }
     }
     let shard_columns = usize::from(shard_column.is_some());
-    for column in &schema.columns[shard_columns..] {
+    for column in schema.visible_columns()[shard_columns..].iter().chain(schema.unshown_columns()) {
         let key_place = schema.key[shard_columns..].iter().position(|&id| id == column.id);
         shapes::add_column(table, &column.name, column.ty, key_place, column.second_digits);
     }

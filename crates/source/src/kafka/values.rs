@@ -37,8 +37,6 @@ const MAX_ARRAY_BYTES: usize = 16 << 20;
 pub(super) enum SentSpelling {
     /// A string's own text, or else the JSON as it is.
     Plain,
-    /// The same, of an enum.
-    Label,
     /// A `REAL` in a column that has become `DOUBLE PRECISION`, where it keeps its exact value.
     WidenedReal,
     Bytes,
@@ -102,7 +100,6 @@ impl SentSpelling {
             ("ZonedTimestamp", _) => (Self::ZonedTimestamp, TimestampTz),
             ("MicroDuration", _) => (Self::Duration, Interval),
             ("Interval", _) => (Self::Plain, Interval),
-            ("Enum", "string") => (Self::Label, Text),
             ("Uuid", _) => (Self::Plain, Uuid),
             ("Json", _) => (Self::Plain, Json),
             ("Bits", _) if let Some(length @ 0..=4096) = parameter("length") => {
@@ -145,6 +142,14 @@ impl SentSpelling {
         if matches!(column.held_as, ColumnType::Array(_)) { Self::Array(item.into()) } else { item }
     }
 
+    pub fn is_in_millis(&self) -> bool {
+        match self {
+            Self::Time { unit_micros } | Self::Timestamp { unit_micros } => *unit_micros > 1,
+            Self::Array(item) => item.is_in_millis(),
+            _ => false,
+        }
+    }
+
     pub fn before_cast(&self) -> &Self {
         if let Self::Cast { sent, .. } = self { sent } else { self }
     }
@@ -173,10 +178,9 @@ impl SentSpelling {
                 let ScaledDecimal { scale, value } = parse(json)?;
                 Self::Decimal { scale }.write_string(&value, out)?;
             }
-            (
-                Self::Plain | Self::Label | Self::ScaledDecimal | Self::Decimal { .. } | Self::EitherDecimal { .. },
-                _,
-            ) => out.extend(json.as_bytes()),
+            (Self::Plain | Self::ScaledDecimal | Self::Decimal { .. } | Self::EitherDecimal { .. }, _) => {
+                out.extend(json.as_bytes())
+            }
             _ => self.write_number(parse(json)?, out)?,
         }
         Ok(())
@@ -296,7 +300,7 @@ pub(super) fn is_respelled(from: ColumnType, to: ColumnType) -> bool {
     to.item() == Text && from != to && matches!(from, Real | Double | AnyNumeric | TimestampTz | Interval | Array(_))
 }
 
-pub(super) fn cast_text(text: &str, from: ColumnType, to: ColumnType) -> Result<String> {
+fn cast_text(text: &str, from: ColumnType, to: ColumnType) -> Result<String> {
     let zone = TimeZone::utc();
     let value = convert(&(Arc::new(StringViewArray::from_iter_values([text])) as ArrayRef), from.into(), &zone)?;
     let mut text = Vec::new();
@@ -354,11 +358,6 @@ pub(super) fn is_unavailable(json: &str) -> bool {
 pub(super) fn may_lack_stand_in(ty: ColumnType, spelling: &SentSpelling) -> bool {
     matches!(ty, ColumnType::Array(_) | ColumnType::AnyNumeric)
         || matches!(spelling, SentSpelling::PackedBits | SentSpelling::Bits { .. })
-}
-
-/// An array of enums is held as one of texts, which has a stand-in. Only its schema tells that it has none.
-pub(super) fn is_array_of_enums(spelling: &SentSpelling) -> bool {
-    matches!(spelling.before_cast(), SentSpelling::Array(item) if **item == SentSpelling::Label)
 }
 
 /// Whether Debezium may have made this value up, for a column of an old row that PostgreSQL did not send.

@@ -43,7 +43,7 @@ impl TablePatch {
     }
 
     pub fn add(&mut self, table: &OriginTable, changes: Vec<SentChange>) -> Result<()> {
-        for SentChange { old, new } in changes {
+        for SentChange { old, new, .. } in changes {
             if let Some(row) = old {
                 self.0.insert(key_of(table, &row)?, LastChange { row, is_delete: true });
             }

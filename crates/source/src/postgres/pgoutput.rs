@@ -14,9 +14,7 @@ pub(crate) enum SentValue {
     /// A large value that an update has left as it was.
     Unchanged,
     /// Debezium writes a null for an unchanged array of some types. Only a stored value that is large leaves any doubt.
-    NullOrUnchanged {
-        is_of_enums: bool,
-    },
+    NullOrUnchanged,
     Text(Bytes),
 }
 
@@ -26,7 +24,7 @@ impl SentValue {
     }
 
     pub fn needs_old_row(&self) -> bool {
-        matches!(self, Self::Unchanged | Self::NullOrUnchanged { .. })
+        matches!(self, Self::Unchanged | Self::NullOrUnchanged)
     }
 }
 

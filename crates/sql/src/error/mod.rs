@@ -20,6 +20,8 @@ pub(crate) const FUNCTION_HINT: &str =
 
 /// Marks a refusal of memory that other queries caused. It cannot be one of our errors, or no operator would spill for it.
 pub const CROWDED_OUT: &str = "other queries leave too little memory";
+/// Marks a refusal of memory that the operator can do without.
+pub const SHOULD_SPILL: &str = ", which should spill";
 
 pub fn to_datafusion(error: Error) -> DataFusionError {
     DataFusionError::External(Box::new(error))

@@ -42,6 +42,11 @@ impl Parameter {
         self.is_declared_text && self.bytes.as_ref().is_some_and(|text| text.ends_with(b" "))
     }
 
+    /// Whether the client has left its type to the server, and has not been told one.
+    pub fn is_untyped(&self) -> bool {
+        self.ty.is_none() && !self.is_foreign && !self.is_regclass
+    }
+
     /// Whether its places must say which type it has.
     pub fn is_open(&self) -> bool {
         !self.is_declared_text && self.ty.is_none_or(|ty| ty == PgType::TEXT)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, DataType, Expr};
 use itertools::Itertools;
-use silt_core::catalog::Table;
+use silt_core::catalog::{Catalog, Table, split_listed_name};
 use silt_core::error::SqlState;
 use silt_core::{
     Column, ColumnDefault, ColumnType, Constraint, ConstraintKind, Error, RelationName, Result, SequenceKind, Value,
@@ -22,10 +22,11 @@ use silt_txn::workspace::Workspace;
 
 use super::check::CheckChanges;
 use super::constraints::{DeclaredConstraints, no_such_constraint, second_key};
+use super::counters::SettableCounter;
 use super::rekey::Rekeying;
 use super::sequence::take_as_default;
 use super::table::{column_name, define_column, define_default, written_default};
-use super::{identity, sequence_names};
+use super::{counters, identity, policy_reshaping, sequence_names};
 
 /// What an `ALTER TABLE` comes to, in the order in which it is done.
 pub(super) struct AlterPlan {
@@ -116,9 +117,14 @@ impl AlterPlanner<'_> {
             AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
                 self.add_column(column_def, *if_not_exists).await?;
             }
-            AlterTableOperation::DropColumn { column_names, if_exists, .. } => {
+            AlterTableOperation::DropColumn { column_names, if_exists, drop_behavior, .. } => {
                 let drop = |name| Alteration::DropColumn { name: syntax::name(name), if_exists: *if_exists };
                 self.alterations.extend(column_names.iter().map(drop));
+                self.alterations.push(Alteration::MarkRemoval);
+                if *drop_behavior == Some(ast::DropBehavior::Cascade) {
+                    let altered = self.altered().await?;
+                    Box::pin(policy_reshaping::drop_users(self.workspace, self.table, &altered)).await?;
+                }
             }
             AlterTableOperation::RenameColumn { old_column_name, new_column_name } => {
                 let (name, to) = (syntax::name(old_column_name), column_name(new_column_name)?);
@@ -148,7 +154,7 @@ impl AlterPlanner<'_> {
         let differs_by_row = match &column.default {
             ColumnDefault::Constant(_) => false,
             ColumnDefault::Expression(sql) => syntax::is_volatile(&stored::expression(sql)?),
-            ColumnDefault::Sequence(_) => true,
+            ColumnDefault::OldSequence(_) | ColumnDefault::Counter(_) => true,
         };
         if differs_by_row {
             self.filled.extend((!exists).then(|| column.name.clone()));
@@ -162,6 +168,7 @@ impl AlterPlanner<'_> {
             column.nullable = true;
         }
         self.alterations.push(Alteration::AddColumn { column, if_not_exists });
+        self.alterations.extend((!exists).then_some(Alteration::MarkAddition));
         Ok(())
     }
 
@@ -177,7 +184,7 @@ impl AlterPlanner<'_> {
         let new_type = self.retyped.iter().find(|(retyped, _)| *retyped == name).map(|&(_, ty)| ty);
         column.ty = new_type.unwrap_or(column.ty);
         let column = &column;
-        let is_identity = column.sequence().is_some_and(|sequence| sequence.kind != SequenceKind::Serial);
+        let is_identity = column.counter().is_some_and(|pointer| pointer.kind != SequenceKind::Serial);
         let alteration = match operation {
             SetDefault { .. } | DropDefault | DropNotNull if is_identity => {
                 return Err(syntax::syntax_error(format!("{}.{name} is an identity column", table.name)));
@@ -206,7 +213,7 @@ impl AlterPlanner<'_> {
                 Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) }
             }
             DropDefault => {
-                if self.workspace.catalog().await?.owns_sequence(column) {
+                if self.workspace.catalog().await?.owns_sequence(&table, column) {
                     let to = Some(table.sequence_name(column).name().to_owned());
                     self.alterations.push(Alteration::NameSequence { name: name.clone(), to });
                 }
@@ -251,15 +258,22 @@ impl AlterPlanner<'_> {
             }
             // The parser gives `RESTART` this form.
             AddGenerated { generated_as: None, sequence_options } => {
-                identity::restart(self.workspace, &table, column, sequence_options.as_deref().unwrap_or_default())?
+                let value = identity::restart_value(&table, column, sequence_options.as_deref().unwrap_or_default())?;
+                // The counter's limits are those that the statement's earlier alterations give it.
+                let catalog = self.altered_catalog().await?;
+                let ddl =
+                    SettableCounter::of(self.workspace, &catalog, &table, column)?.restart(self.workspace, value)?;
+                return self.workspace.push_ddl(ddl).await.map(drop);
             }
             AddGenerated { generated_as: Some(generated), sequence_options } => {
                 self.check_may_become_identity(column)?;
                 let options = sequence_options.as_deref().unwrap_or_default();
                 let sequence =
                     identity::define_sequence(self.workspace, column.ty, identity::kind_of(generated), options)?;
-                self.alterations.push(sequence_names::naming(&table, column, identity::name_among(options)));
-                Alteration::SetDefault { name, default: ColumnDefault::Sequence(sequence) }
+                let (own_name, shared) = identity::name_among(options).map(split_listed_name).unzip();
+                self.alterations.push(sequence_names::naming(&table, column, own_name));
+                let pointer = counters::declare(self.workspace, &table, column, &sequence, shared.flatten()).await?;
+                Alteration::SetDefault { name, default: ColumnDefault::Counter(pointer) }
             }
             _ => return Err(unsupported(format_args!("ALTER COLUMN {name} {operation}"))),
         };
@@ -300,11 +314,15 @@ impl AlterPlanner<'_> {
 
     /// The table once the statement's earlier alterations are made.
     async fn altered(&mut self) -> Result<Arc<Table>> {
+        Ok(self.altered_catalog().await?.tables[&self.table.id].clone())
+    }
+
+    async fn altered_catalog(&mut self) -> Result<Catalog> {
         let mut catalog = (*self.workspace.catalog().await?).clone();
         let ddl =
             Ddl::AlterTable { name: self.table.name.clone(), if_exists: false, alterations: self.alterations.clone() };
         ddl.preview(&mut catalog, self.workspace.role())?;
-        Ok(catalog.tables[&self.table.id].clone())
+        Ok(catalog)
     }
 
     fn finish(mut self, if_exists: bool) -> Result<AlterPlan> {

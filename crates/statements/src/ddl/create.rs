@@ -7,14 +7,13 @@ use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuil
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, DataType, SetExpr, Statement};
 use futures::TryStreamExt;
 use itertools::Itertools;
-use silt_core::access::Privileges;
+use silt_core::access::{Privileges, RoleId};
 use silt_core::catalog::{Catalog, OnCommit};
 use silt_core::names::quote_if_needed;
 use silt_core::{ColumnDefault, ColumnType, RelationName, Result, SequenceKind};
 use silt_log::{Ddl, NamingDdl, Premise};
 use silt_query::{LIKE_CLAUSE, ResultColumn, TYPE_FROM_QUERY, has_no_data};
 use silt_txn::checks::condition;
-use silt_txn::sequences::PrivateSequences;
 use silt_txn::table_writer::{TableWriter, WriteMode};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::{self, refuse, syntax_error};
@@ -53,8 +52,13 @@ pub(super) async fn create_table(
         None => originals = spell_out_likes(workspace, &mut plain, bindings).await?,
     }
     let (mut ddl, mut checks) = table::create_table(workspace, name.clone(), &plain, bindings).await?;
-    originals.iter().for_each(|original| original.copy_details(&catalog, workspace.private_sequences(), &mut ddl));
+    originals.iter().for_each(|original| original.copy_details(&catalog, workspace.role(), &mut ddl));
     let notice = constraints::notice(&ddl);
+    if let Ddl::CreateTable { schema, .. } = &ddl {
+        // A restart that does not know of the new table would give the keys of the rows that are copied into it again.
+        let own = workspace.catalog().await?;
+        workspace.rely_on(schema.columns.iter().filter_map(|it| Some(Premise::counter(&own, it.counter()?.id))));
+    }
     apply(workspace, ddl, &[], bindings).await?;
     sequence_names::tell_apart(workspace, &name).await?;
     for original in &originals {
@@ -165,28 +169,19 @@ impl Original {
 
     /// Copies what has no spelling in a list of columns. The sort key and the version column go with the primary key,
     /// unless the statement has options of its own for them.
-    fn copy_details(&self, catalog: &Catalog, private: &PrivateSequences, ddl: &mut Ddl) {
+    fn copy_details(&self, catalog: &Catalog, role: RoleId, ddl: &mut Ddl) {
         let (Some(table), Ddl::CreateTable { schema, .. }) = (catalog.table_named(&self.name), ddl) else { return };
         let original = &table.schema;
         for column in &mut schema.columns {
             let Some(old) = original.visible_columns().iter().find(|old| old.name == column.name) else { continue };
             column.second_digits = old.second_digits;
-            let is_identity = old.sequence().is_some_and(|sequence| sequence.kind != SequenceKind::Serial);
+            let is_identity = old.counter().is_some_and(|pointer| pointer.kind != SequenceKind::Serial);
             if self.includes(if is_identity { "identity" } else { "defaults" }) {
-                column.default = old.default.clone();
+                // PostgreSQL gives the copy of an identity column a new sequence. But there a repeated key is an error, and here it
+                // replaces a row.
+                let shared = old.counter().map(|&pointer| catalog.pointer_for_copy(role, table, pointer));
+                column.default = shared.map_or_else(|| old.default.clone(), ColumnDefault::Counter);
                 column.written_default.clone_from(&old.written_default);
-            }
-            // As in PostgreSQL, the copy of an identity column starts again, and that of a `SERIAL` shares its sequence.
-            if let ColumnDefault::Sequence(sequence) = &mut column.default
-                && self.includes(if is_identity { "identity" } else { "defaults" })
-            {
-                let (lender, lent) = catalog.lender_of(old).unwrap_or((table, old));
-                let shared = lent.sequence().expect("the copy has its sequence from the original");
-                let used = lender.reserved.get(&shared.id).copied().max(private.used(lender.id, shared.id));
-                let next = shared.first + i128::from(used.unwrap_or(0)) * i128::from(shared.increment);
-                sequence.first = if is_identity { sequence.start.into() } else { next };
-                sequence.lender = (!is_identity).then_some((lender.id, lent.id));
-                sequence.original = Some(table.name_digest());
             }
         }
         if self.includes("indexes") {
@@ -253,6 +248,10 @@ async fn spell_out_likes(
             }
         };
         catalog.access.check_named(workspace.role(), &original.name, Privileges::SELECT)?;
+        // A copy would share the counter, whose last value tells how many rows the policies hide.
+        let numbered =
+            catalog.table_named(&original.name).filter(|it| it.schema.columns.iter().any(|it| it.counter().is_some()));
+        numbered.map_or(Ok(()), |table| catalog.check_unbound(workspace.role(), table))?;
         workspace.rely_on([Premise::definition(&catalog, &original.name)]);
         match catalog.table_named(&original.name).map(|table| &table.schema) {
             Some(schema) => {

@@ -1,12 +1,13 @@
-//! Declaring `SERIAL` and identity columns, and restarting their numbering.
+//! Declaring `SERIAL` and identity columns.
 
 use datafusion::sql::sqlparser::ast::{DataType, Expr, GeneratedAs, SequenceOptions, Value, ValueWithSpan};
-use silt_core::catalog::{Catalog, Table};
+use silt_core::catalog::Table;
 use silt_core::error::SqlState;
-use silt_core::{Column, ColumnDefault, ColumnType, Error, Result, Sequence, SequenceId, SequenceKind};
-use silt_log::{Alteration, Ddl};
+use silt_core::{Column, ColumnType, Error, Result, Sequence, SequenceId, SequenceKind};
 use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
+
+use super::counters;
 
 /// The integer type behind `SERIAL` and its like, if that is what this is.
 pub(super) fn serial_type(ty: &DataType) -> Option<ColumnType> {
@@ -57,7 +58,7 @@ pub(super) fn define_sequence(
     let max = max.unwrap_or(if ascends { greatest } else { -1 });
     let start = start.unwrap_or(if ascends { min } else { max });
     let sequence = Sequence {
-        id: new_id(workspace),
+        id: SequenceId(counters::random(workspace)),
         kind,
         first: start.into(),
         start,
@@ -75,51 +76,17 @@ pub(super) fn define_sequence(
     Ok(sequence)
 }
 
-/// The DDL that gives a column a sequence like its present one, which begins at `first`.
-pub(crate) fn renumber(workspace: &Workspace, table: &Table, column: &Column, first: i128) -> Ddl {
-    Ddl::AlterTable {
-        name: table.name.clone(),
-        if_exists: false,
-        alterations: vec![renumbering(workspace, column, first)],
-    }
-}
-
-fn renumbering(workspace: &Workspace, column: &Column, first: i128) -> Alteration {
-    let old = column.sequence().expect("only a column with a sequence is renumbered");
-    // It still names a lender that has been dropped. An heir and `UNDROP` find the borrowers by that.
-    let new = Sequence { id: new_id(workspace), first, ..*old };
-    workspace.note_renumbering(&new);
-    Alteration::SetDefault { name: column.name.clone(), default: ColumnDefault::Sequence(new) }
-}
-
-/// `ALTER COLUMN … RESTART [WITH value]`, where the value comes as a `START` option.
-pub(super) fn restart(
-    workspace: &Workspace,
-    table: &Table,
-    column: &Column,
-    options: &[SequenceOptions],
-) -> Result<Alteration> {
-    let Some(sequence) = column.sequence().filter(|sequence| sequence.kind != SequenceKind::Serial) else {
+/// The value of `ALTER COLUMN … RESTART [WITH value]`, which comes as a `START` option.
+pub(super) fn restart_value(table: &Table, column: &Column, options: &[SequenceOptions]) -> Result<Option<i64>> {
+    if column.counter().is_none_or(|pointer| pointer.kind == SequenceKind::Serial) {
         let message = format!("{}.{} is not an identity column", table.name, column.name);
         return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message));
-    };
-    let first = match options {
-        [] => sequence.start,
-        [SequenceOptions::StartWith(value, _)] => number(value)?,
-        _ => return Err(syntax::syntax_error("GENERATED must be followed by ALWAYS or BY DEFAULT")),
-    };
-    check_within(table, column, first)?;
-    Ok(renumbering(workspace, column, first.into()))
-}
-
-pub(crate) fn check_within(table: &Table, column: &Column, value: i64) -> Result<()> {
-    if column.sequence().is_some_and(|sequence| (sequence.min..=sequence.max).contains(&value)) {
-        return Ok(());
     }
-    Err(Error::invalid(
-        SqlState::OUT_OF_RANGE,
-        format!("{value} is outside the limits of {}", table.sequence_name(column)),
-    ))
+    match options {
+        [] => Ok(None),
+        [SequenceOptions::StartWith(value, _)] => number(value).map(Some),
+        _ => Err(syntax::syntax_error("GENERATED must be followed by ALWAYS or BY DEFAULT")),
+    }
 }
 
 fn number(expr: &Expr) -> Result<i64> {
@@ -128,14 +95,4 @@ fn number(expr: &Expr) -> Result<i64> {
 
 fn invalid(message: &str) -> Error {
     Error::invalid(SqlState::INVALID_PARAMETER, message)
-}
-
-/// What `RESTART IDENTITY` adds to the truncation of a table.
-pub(super) fn restarts(workspace: &Workspace, catalog: &Catalog, table: &Table) -> Vec<Ddl> {
-    let restart = |column: &Column| Some(renumber(workspace, table, column, column.sequence()?.start.into()));
-    table.schema.columns.iter().filter(|column| catalog.owns_sequence(column)).filter_map(restart).collect()
-}
-
-fn new_id(workspace: &Workspace) -> SequenceId {
-    SequenceId(workspace.resources().host.random.next_u64())
 }

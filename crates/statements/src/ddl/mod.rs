@@ -6,15 +6,21 @@ mod alter;
 mod check;
 mod column_uses;
 mod constraints;
+pub(crate) mod counters;
 mod create;
-pub(crate) mod identity;
+mod fill;
+mod identity;
 mod index;
 mod instants;
 mod naming;
 mod not_null;
 mod old_truncation;
+mod past_counters;
 pub(crate) mod past_table;
 pub(crate) mod past_view;
+mod policy;
+mod policy_condition;
+mod policy_reshaping;
 mod rekey;
 mod reshaping;
 pub(crate) mod sequence;
@@ -22,10 +28,13 @@ mod sequence_names;
 mod snapshot;
 mod source;
 mod table;
+pub(crate) mod table_options;
 mod temporary;
 mod tokens;
 mod view;
 mod with_scopes;
+
+use std::cmp::Reverse;
 
 use datafusion::sql::sqlparser::ast::{self, ObjectType, Statement};
 use futures::future::BoxFuture;
@@ -34,6 +43,7 @@ use silt_core::catalog::Catalog;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{RelationName, Result};
 use silt_log::Ddl;
+use silt_txn::overlay::with_all_read;
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
@@ -114,7 +124,10 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             let names = Vec::from_iter(find(workspace, &names, truncate.if_exists)?.into_iter().unique());
             let restarted = names.iter().filter(|_| truncate.identity == Some(ast::TruncateIdentityOption::Restart));
             let restarted = restarted.filter_map(|name| catalog.table_named(name));
-            let restarts = Vec::from_iter(restarted.flat_map(|table| identity::restarts(workspace, &catalog, table)));
+            let mut restarts = Vec::new();
+            for table in restarted {
+                restarts.extend(counters::restarts(workspace, &catalog, table, &mut notice)?);
+            }
             ("TRUNCATE TABLE", names.into_iter().map(|name| Ddl::Truncate { name }).chain(restarts).collect())
         }
         Statement::Drop {
@@ -179,6 +192,15 @@ pub(crate) fn define_from_text<'a>(
         if let Some(request) = source::parse(&mut tokens)? {
             return source::perform(workspace, request, bindings).await;
         }
+        if let Some(request) = fill::parse(&mut tokens)? {
+            return Box::pin(fill::fill_table(workspace, request, bindings)).await;
+        }
+        if let Some(request) = policy::parse(&mut tokens)? {
+            return Box::pin(policy::perform(workspace, request, bindings)).await;
+        }
+        if let Some(request) = table_options::parse(&mut tokens)? {
+            return Box::pin(table_options::perform(workspace, request, bindings)).await;
+        }
         match naming::parse(&mut tokens)? {
             Some(request) => naming::perform(workspace, request, bindings).await,
             None => access::define(workspace, tokens, bindings).await,
@@ -193,6 +215,9 @@ pub(crate) fn check_syntax(sql: &str) -> Result<()> {
         && snapshot::parse(&mut tokens)?.is_none()
         && past_table::parse(&mut tokens)?.is_none()
         && source::parse(&mut tokens)?.is_none()
+        && fill::parse(&mut tokens)?.is_none()
+        && policy::parse(&mut tokens)?.is_none()
+        && table_options::parse(&mut tokens)?.is_none()
         && naming::parse(&mut tokens)?.is_none()
     {
         access::parser::parse(tokens, None)?;
@@ -244,5 +269,10 @@ fn drops(catalog: &Catalog, kind: ObjectType, names: Vec<RelationName>, if_exist
         ObjectType::Table => Ddl::DropTable { name, if_exists, cascade },
         _ => Ddl::DropView { name, if_exists, cascade },
     };
-    view::users_first(names, catalog).into_iter().map(drop).collect()
+    let mut names = view::users_first(names, catalog);
+    if kind == ObjectType::Table {
+        // A table goes before those that its policies read.
+        names.sort_by_cached_key(|name| Reverse(with_all_read(vec![name.clone()], catalog).len()));
+    }
+    names.into_iter().map(drop).collect()
 }

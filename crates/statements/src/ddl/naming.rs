@@ -17,6 +17,7 @@ use silt_txn::workspace::Workspace;
 
 use super::sequence::{self, SequenceChange};
 use super::tokens::Tokens;
+use super::view::ViewOption;
 use super::{Defined, does_not_exist, view};
 
 /// What a statement asks for, before any of its names is looked up.
@@ -62,8 +63,7 @@ pub(super) enum RelationChange {
     Name(String),
     Schema(String),
     Owner(RoleName),
-    /// Whether a view is a security barrier.
-    Barrier(bool),
+    Options(Vec<ViewOption>),
 }
 
 #[derive(Debug)]
@@ -150,15 +150,21 @@ fn parse_alteration(tokens: &mut Tokens, kind: ObjectType) -> Result<NamingReque
         RelationChange::Schema(tokens.name()?)
     } else if tokens.eat("owner to") {
         RelationChange::Owner(tokens.role()?)
-    } else if is_view && tokens.eat("reset ( security_barrier )") {
-        RelationChange::Barrier(false)
-    } else if is_view && tokens.eat("set (") {
-        let option = tokens.name()?;
-        let value = if tokens.eat("=") { tokens.take("a value", |it| Some(it.to_string()))? } else { true.to_string() };
+    } else if is_view && tokens.eat("reset (") {
+        let options = tokens.list(|tokens| ViewOption::of(&tokens.name()?, "false"))?;
         tokens.expect(")")?;
-        RelationChange::Barrier(view::barrier_option(&option, value.trim_matches('\''))?)
+        RelationChange::Options(options)
+    } else if is_view && tokens.eat("set (") {
+        let options = tokens.list(|tokens| {
+            let option = tokens.name()?;
+            let value =
+                if tokens.eat("=") { tokens.take("a value", |it| Some(it.to_string()))? } else { true.to_string() };
+            ViewOption::of(&option, value.trim_matches('\''))
+        })?;
+        tokens.expect(")")?;
+        RelationChange::Options(options)
     } else {
-        return Err(syntax::unsupported("altering anything of a view but its name, schema, owner or security_barrier"));
+        return Err(syntax::unsupported("altering anything of a view but its name, schema, owner or options"));
     };
     Ok(NamingRequest::AlterRelation { kind, if_exists, name, change })
 }
@@ -252,9 +258,9 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                     let moved = WrittenName { schema: Some(schema), name: name.name().to_owned() };
                     rename(bindings.settings.search_path.place(&catalog, actor, &moved)?)
                 }
-                RelationChange::Barrier(is_barrier) => {
+                RelationChange::Options(options) => {
                     let old = catalog.view_named(&name).ok_or_else(|| wrong_kind(&name, "view"))?;
-                    Ddl::CreateView { view: View { is_barrier, ..View::clone(old) }, name, or_replace: true }
+                    Ddl::CreateView { view: view::with_options(View::clone(old), &options)?, name, or_replace: true }
                 }
                 RelationChange::Owner(owner) => Ddl::Access(AccessDdl::set_owner(name.clone(), role_name(owner)?)),
             };

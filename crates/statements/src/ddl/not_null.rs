@@ -43,6 +43,8 @@ pub(super) async fn require_no_row(
     error: Error,
     bindings: &Bindings,
 ) -> Result<()> {
+    let catalog = workspace.fresh_catalog().await?;
+    catalog.check_unbound(workspace.role(), table)?;
     let mut search = syntax::query("SELECT 1 LIMIT 1");
     let select = syntax::select_of(&mut search);
     select.from.push(syntax::from(&table.name, SEARCHED));

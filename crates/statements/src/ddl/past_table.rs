@@ -6,20 +6,18 @@ use std::time::Duration;
 
 use silt_core::access::{Acl, Object, Privileges, RoleId, denied};
 use silt_core::catalog::{
-    Catalog, Checkpoint, ColumnNumbering, DepartedRows, DepartedTable, Departure, KeptCheckpoint, Table, TableLineage,
+    Catalog, Checkpoint, DepartedRows, DepartedTable, Departure, KeptCheckpoint, RowSecurity, Table, TableLineage,
+    only_readable,
 };
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::past::Past;
-use silt_core::{
-    Column, ColumnDefault, ColumnType, Datum, Error, Lsn, RelationName, Result, Schema, Sequence, SequenceId,
-    UnixMillis,
-};
+use silt_core::{Column, ColumnType, Datum, Error, ErrorKind, Lsn, RelationName, Result, Schema, TableId, UnixMillis};
 use silt_delta::checkpoint::Manifest;
 use silt_fold::load::TableLoader;
+use silt_history::copy_table;
 use silt_history::snapshots::{self, Borrower, HeldSnapshot};
-use silt_history::{copy_table, skipped_values};
-use silt_log::ddl::wrong_kind;
+use silt_log::ddl::{PolicyChange, wrong_kind};
 use silt_log::{Adoption, AdoptionKind, Ddl};
 use silt_sql::TimeZone;
 use silt_txn::values::literal::Bindings;
@@ -27,8 +25,9 @@ use silt_txn::values::syntax::refuse;
 use silt_txn::workspace::Workspace;
 use silt_txn::write_set::WriteStep;
 
+use super::past_counters::{CounterSharing, PastCounters};
 use super::tokens::Tokens;
-use super::{Defined, already_exists, identity, sequence_names};
+use super::{Defined, already_exists, sequence_names};
 
 /// A node that is lost in the middle of a statement leaves its snapshot for no longer than this.
 const HELD_FOR: Duration = Duration::from_secs(3600);
@@ -138,13 +137,6 @@ impl CopyOrigin {
     fn catalog(&self) -> &Catalog {
         &self.manifest.state.catalog
     }
-
-    fn numbering_of(&self, table: &Table, column: &Column) -> Option<ColumnNumbering> {
-        match &self.departed {
-            Some(departed) => departed.borrowed.get(&column.id).copied().or(table.own_numbering(column)),
-            None => self.catalog().numbering_of(table, column),
-        }
-    }
 }
 
 impl PastStatement<'_> {
@@ -205,7 +197,20 @@ impl PastStatement<'_> {
         let past = Past::new(role, origin.catalog(), origin.manifest.version, self.now.clone());
         self.authorize_read(&past, &table).await?;
         let table = past.visible_part(&table)?;
-        self.create(&name, &origin, &table, false).await?;
+        let may_insert =
+            |later: &Arc<Table>| past.now.access.check_named(role, &later.name, Privileges::INSERT).is_ok();
+        let sharing = match past.later(&table) {
+            _ if past.owns(&table) => CounterSharing::OwnClone,
+            Some(later) if may_insert(later) => CounterSharing::GuestClone,
+            _ => CounterSharing::SeparateClone,
+        };
+        self.create(&name, &origin, &table, sharing).await?;
+        // Default privileges may open the clone to the very roles from which its original hides rows.
+        let security = match past.later(&table).filter(|later| later.row_security.is_enabled) {
+            Some(later) => Arc::new(later.row_security.with_each(|policy| policy.moved(later, &table))),
+            None => table.row_security.clone(),
+        };
+        self.inherit(&name, security).await?;
         self.adopt(origin, &table, name, AdoptionKind::Clone, None).await.map(|()| notice)
     }
 
@@ -224,6 +229,9 @@ impl PastStatement<'_> {
     /// Checks that the role may read a table of the past, and has the commit check that it still may.
     async fn authorize_read(&mut self, past: &Past, table: &Table) -> Result<()> {
         past.check_read(&table.name, None)?;
+        if past.policies_for(self.role, table, false).binds() {
+            return Err(only_readable(&table.name));
+        }
         match past.later(table) {
             Some(later) => self.workspace.authorize(later, Privileges::SELECT).await?,
             None => self.judged_at = (self.role != RoleId::ADMIN).then_some(self.seen),
@@ -256,32 +264,17 @@ impl PastStatement<'_> {
                 (origin, table, None)
             }
         };
-        if !takes_rows_of(&present.schema, &table.schema) {
+        table.check_none_held().map_err(advise_cloning)?;
+        let mut then = Schema::clone(&table.schema);
+        then.remove_marks();
+        if !takes_rows_of(&present.schema, &then) {
             let message = format!("the columns or constraints of \"{name}\" have changed since then");
             let hint = "A clone lacks the writes since its snapshot. If columns or constraints were only added, drop them and try again.";
             return Err(advise_cloning(Error::invalid(SqlState::OUT_OF_SEQUENCE, message)).with_hint(hint));
         }
-        for (column, old) in present.schema.columns.iter().zip(&table.schema.columns) {
-            let (owner, numbered) = now.lender_of(column).unwrap_or((present, column));
-            if let Some(then) = origin.numbering_of(&table, old)
-                && now.access.check_owner(role, &Object::Relation(owner.name.clone())).is_ok()
-            {
-                self.undo_restart(owner, numbered, then).await?;
-            }
-        }
+        let counters = self.counters(&origin, &table).await?;
+        counters.catch_up(self.workspace, &now, present).await?;
         self.adopt(origin, &table, name.clone(), AdoptionKind::Restore, None).await.map(|()| notice)
-    }
-
-    /// A numbering that was restarted meanwhile would run into the rows that come back.
-    async fn undo_restart(&mut self, table: &Table, column: &Column, then: ColumnNumbering) -> Result<()> {
-        let Some((sequence, now)) = column.sequence().zip(table.own_numbering(column)) else { return Ok(()) };
-        if now.sequence != then.sequence && sequence.further(sequence.first, then.next) != sequence.first {
-            // Rows that are added from now on would have values that the new numbering gives again.
-            self.workspace.read_whole_table(table.id).await?;
-            let first = sequence.further(now.next, then.next);
-            self.workspace.push_ddl(identity::renumber(self.workspace, table, column, first)).await?;
-        }
-        Ok(())
     }
 
     /// The table whose rows are to replace those of `name`, which is what `written` means today.
@@ -333,8 +326,16 @@ impl PastStatement<'_> {
         let notice = doubt.filter(|_| !acl.grants.is_empty());
         let notice = notice.map(|why| format!("\"{name}\" has none of its grants, because {why}"));
         acl.grants.retain(|_, _| doubt.is_none());
-        self.create(&name, &origin, &table, true).await?;
+        self.create(&name, &origin, &table, CounterSharing::Undrop).await?;
+        self.inherit(&name, table.row_security.clone()).await?;
         self.adopt(origin, &table, name, kind, Some(acl)).await.map(|()| notice)
+    }
+
+    async fn inherit(&mut self, name: &RelationName, security: Arc<RowSecurity>) -> Result<()> {
+        if *security != RowSecurity::default() {
+            self.workspace.push_ddl(Ddl::policy(name, PolicyChange::Inherit(security))).await?;
+        }
+        Ok(())
     }
 
     /// Finds out before any waiting whether the table could be created. Only this holds a new name to its limit.
@@ -369,6 +370,16 @@ impl PastStatement<'_> {
     async fn hold(&self) -> Result<(HeldSnapshot, KeptCheckpoint)> {
         let context = &self.loader.context;
         HeldSnapshot::take(&context.log, &Borrower::Copy.snapshot_name(context.host.random.next_u64()), HELD_FOR).await
+    }
+
+    /// Returns only if an unsaved table is known to be damaged. The object may be back, so checkpoints first get time to try again.
+    async fn lasting_damage(&self, stand_in: TableId) -> Result<String> {
+        let context = &self.loader.context;
+        tokio::time::sleep(4 * context.settings.reply_timeout).await;
+        let damage =
+            |catalog: &Catalog| catalog.history.unsaved().find(|(it, _)| it.stand_in == stand_in)?.1.damage.clone();
+        let catalog = snapshots::until_checkpoint(&context.log, |it| damage(it).is_some()).await?;
+        Ok(damage(&catalog).unwrap_or_default())
     }
 
     async fn read(&self, checkpoint: Checkpoint, held: Option<HeldSnapshot>) -> Result<CopyOrigin> {
@@ -418,7 +429,10 @@ impl PastStatement<'_> {
             } else if departed.unsaved().is_none() {
                 return Err(lost(&catalog, &departed, name));
             }
-            self.hold().await?;
+            tokio::select! {
+                held = self.hold() => drop(held?),
+                damage = self.lasting_damage(departed.stand_in) => return Err(damaged(name, &damage?)),
+            }
             catalog = self.loader.context.log.latest().catalog;
         }
     }
@@ -428,23 +442,51 @@ impl PastStatement<'_> {
         Ddl::CreateTable { name: name.clone(), schema, tablets: None, if_not_exists: false, alias, is_from_the_past }
     }
 
-    /// Creates an empty table like one of the origin's. Each column's numbering goes on from where it was. A clone shares no sequence.
-    async fn create(&mut self, name: &RelationName, origin: &CopyOrigin, table: &Table, is_undrop: bool) -> Result<()> {
-        let mut schema = Schema::clone(&table.schema);
-        for column in &mut schema.columns {
-            column.sequence_name.take_if(|_| !is_undrop);
-            if let Some((&old, then)) = column.sequence().zip(origin.numbering_of(table, column)) {
-                let id = SequenceId(self.loader.context.host.random.next_u64());
-                let mut first = then.next.clamp(i128::from(old.min) - 1, i128::from(old.max) + 1);
-                // The cluster that this one was restored from may have undropped it too, and given more values.
-                if is_undrop && origin.catalog().epoch != self.now.epoch {
-                    let skipped = skipped_values(&Sequence { first, ..old }, 0, self.now.epoch.0);
-                    first += i128::from(skipped) * i128::from(old.increment);
-                }
-                column.default =
-                    ColumnDefault::Sequence(Sequence { id, first, lender: old.lender.filter(|_| is_undrop), ..old });
-            }
+    /// If the table was dropped before data version 18, only its last manifest may say how far its counters went on.
+    async fn counters(&self, origin: &CopyOrigin, table: &Table) -> Result<PastCounters> {
+        let (then, departed) = (origin.catalog(), origin.departed.as_deref());
+        let mut counters = PastCounters::of(self.workspace, &self.now, then, departed, table);
+        if departed.is_some() || table.schema.columns.iter().all(|column| column.old_sequence().is_none()) {
+            return Ok(counters);
         }
+        let mut is_known = false;
+        for (departure, dropped) in &self.now.history.departed {
+            if !matches!(departure, Departure::Dropped(_)) || dropped.identity() != table.identity() {
+                continue;
+            } else if let Some(unsaved) = dropped.unsaved() {
+                counters.pass_old(&unsaved.table);
+            } else if let Some(saved) = dropped.saved() {
+                match self.read(saved.clone(), None).await {
+                    Ok(last) => counters.pass_old(&last.catalog().tables[&dropped.stand_in]),
+                    // An earlier checkpoint is then the only way back.
+                    Err(error) if error.kind == ErrorKind::Corrupt => continue,
+                    Err(error) => return Err(error),
+                }
+            } else {
+                continue;
+            }
+            is_known = true;
+        }
+        if !is_known {
+            counters.pass_unknown(&self.now);
+        }
+        Ok(counters)
+    }
+
+    /// Creates an empty table like one of the origin's.
+    async fn create(
+        &mut self,
+        name: &RelationName,
+        origin: &CopyOrigin,
+        table: &Table,
+        sharing: CounterSharing,
+    ) -> Result<()> {
+        let counters = self.counters(origin, table).await?;
+        let owner = origin.catalog().access.relation(&table.name).owner;
+        let mut schema = counters.into_schema(self.workspace, &self.now, sharing, owner).await?;
+        schema.remove_idle_marks();
+        // A clone may have been made to have expired rows back.
+        schema.ttl.take_if(|_| sharing != CounterSharing::Undrop);
         sequence_names::choose_for(&self.now, &Table { name: name.clone(), ..table.clone() }, &mut schema);
         self.workspace.push_ddl(self.creation(name, schema, true)).await.map(drop)
     }
@@ -491,6 +533,7 @@ fn takes_rows_of(new: &Schema, old: &Schema) -> bool {
                     default: new.default.clone(),
                     written_default: new.written_default.clone(),
                     sequence_name: new.sequence_name.clone(),
+                    former_counter: new.former_counter,
                     ..old.clone()
                 }
     };
@@ -498,7 +541,7 @@ fn takes_rows_of(new: &Schema, old: &Schema) -> bool {
     new.next_column >= old.next_column
         && new.columns.len() == old.columns.len()
         && new.columns.iter().zip(&old.columns).all(fits)
-        && (&new.key, &new.order_by, new.version_column) == (&old.key, &old.order_by, old.version_column)
+        && (&new.key, new.version_column) == (&old.key, old.version_column)
         && new.checks().all(|(_, check)| old.checks().any(|(_, then)| then == check))
 }
 
@@ -507,6 +550,11 @@ fn advise_cloning(mut error: Error) -> Error {
         error.message += "; clone it instead, with CREATE TABLE … CLONE … AS OF";
     }
     error
+}
+
+fn damaged(name: &RelationName, damage: &str) -> Error {
+    Error::corrupt(format!("the last rows of \"{name}\" cannot be saved: {damage}"))
+        .with_hint("No checkpoint finishes until that object is put back, or DROP UNSAVED TABLES gives those rows up.")
 }
 
 fn lost(catalog: &Catalog, departed: &DepartedTable, name: &RelationName) -> Error {

@@ -6,8 +6,7 @@
 use silt_core::RelationName;
 use silt_core::catalog::{Catalog, Table, View};
 
-use super::reshaping::{Effect, Reshaping};
-use super::view::rewritten;
+use super::reshaping::{Effect, Reshaping, rewritten};
 
 /// Each pair is a table that the view reads today, and what it is to read instead. The error names one that it does not fit.
 pub fn refit_view(view: &View, pairs: &[(&Table, &Table)], now: &Catalog) -> Result<View, RelationName> {

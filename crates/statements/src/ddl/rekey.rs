@@ -38,7 +38,10 @@ pub(super) struct Rekeying {
 
 pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, bindings: &Bindings) -> Result<()> {
     let Rekeying { table: name, key, filled, not_null, retyped, defaults, constraints } = rekeying;
-    let old = syntax::table(&*workspace.fresh_catalog().await?, &name)?;
+    let catalog = workspace.fresh_catalog().await?;
+    let old = syntax::table(&catalog, &name)?;
+    // The rows that its policies hide would be lost.
+    catalog.check_unbound(workspace.role(), &old)?;
     for column in old.schema.columns.iter().filter(|column| key.contains(&column.name)) {
         let new_type = retyped.iter().find(|(name, _)| *name == column.name).map(|&(_, ty)| ty);
         if new_type.is_some() || !old.schema.key.contains(&column.id) {

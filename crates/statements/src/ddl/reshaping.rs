@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, TableAlias, TableFactor, VisitorMut};
+use itertools::Itertools;
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::names::WrittenName;
-use silt_core::{ColumnType, Error, RelationName, Result};
+use silt_core::{Column, ColumnType, Error, RelationName, Result};
 use silt_query::{AS_ALTERED, ResultColumn};
-use silt_sql::walk::walk_mut;
+use silt_sql::walk::{walk_expressions, walk_mut};
 use silt_txn::values::stored;
 use silt_txn::values::syntax::{self, derived, quoted};
 
@@ -48,13 +49,15 @@ impl Reshaping {
         let old = before.schema.visible_columns().iter().map(|old| (old, after.schema.column(old.id)));
         let retyped = old.clone().filter(|(old, new)| new.is_some_and(|new| !computes_alike(old.ty, new.ty)));
         let new = after.schema.visible_columns().iter();
-        let new = new.filter(|new| before.schema.column(new.id).is_none_or(|old| old.name != new.name));
+        let was_shown = |old: &&Column| !before.schema.is_unshown(old.id);
+        let new =
+            new.filter(|new| before.schema.column(new.id).filter(was_shown).is_none_or(|old| old.name != new.name));
         Self {
             relation: before.name.clone(),
             retyped: retyped.map(|(old, _)| old.name.clone()).collect(),
             columns: old.map(|(old, new)| (old.name.clone(), new.map(|new| new.name.clone()))).collect(),
             new_names: new.map(|new| new.name.clone()).collect(),
-            moves_columns: false,
+            moves_columns: !before.schema.unshown_columns().is_empty(),
             keeps_rows: false,
         }
     }
@@ -99,6 +102,11 @@ impl Reshaping {
             moves_columns: false,
             keeps_rows: false,
         }
+    }
+
+    /// The columns that are gone or retyped, by the names that they had.
+    pub fn lost_columns(&self) -> impl Iterator<Item = &String> {
+        self.columns.iter().filter(|(_, new)| new.is_none()).map(|(old, _)| old).chain(&self.retyped)
     }
 
     /// Whether a column has been added, dropped or renamed.
@@ -200,6 +208,29 @@ impl Reshaping {
             ControlFlow::Continue(()) => Ok(query),
         }
     }
+}
+
+/// The view with a text that means what it did before `relation` was reshaped, if there can be one.
+pub(super) fn rewritten(view: &View, reshaping: &Reshaping, relation: &RelationName) -> Result<Option<View>> {
+    // The rewritten table goes by an alias, so a column's schema could no longer tell it from a namesake.
+    let bound_names = view.bindings();
+    let spellings =
+        bound_names.iter().filter(|(_, meant)| *meant == relation).map(|(written, _)| &written.name).collect_vec();
+    if bound_names.iter().any(|(written, meant)| meant != relation && spellings.contains(&&written.name))
+        && has_column_with_schema(view)?
+    {
+        return Ok(None);
+    }
+    let View { is_barrier, is_materialized, is_invoker, .. } = *view;
+    Ok(Some(View { is_barrier, is_materialized, is_invoker, ..stored::view(reshaping.rewritten(view)?, bound_names)? }))
+}
+
+fn has_column_with_schema(view: &View) -> Result<bool> {
+    let found = walk_expressions(&stored::query_of(view)?, |expr| match expr {
+        Expr::CompoundIdentifier(path) if path.len() > 2 => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    Ok(found.is_break())
 }
 
 fn computes_alike(old: ColumnType, new: ColumnType) -> bool {

@@ -5,7 +5,7 @@
 //! ```sql
 //! CREATE SEQUENCE t_id_seq AS integer START WITH 1;            -- it waits in its schema, and gives no values
 //! ALTER SEQUENCE t_id_seq OWNED BY t.id;                       -- the column takes its name
-//! ALTER TABLE t ALTER id SET DEFAULT nextval('t_id_seq');      -- it becomes part of the column
+//! ALTER TABLE t ALTER id SET DEFAULT nextval('t_id_seq');      -- it becomes the column's counter
 //! ```
 //!
 //! A column can take only a sequence that is named after it, or that it owns.
@@ -17,14 +17,17 @@ use silt_core::access::Object;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, split_names};
-use silt_core::{Column, ColumnDefault, ColumnType, Error, RelationName, Result, Sequence, SequenceKind};
-use silt_log::{Ddl, Premise, SequenceDdl};
+use silt_core::{
+    Column, ColumnDefault, ColumnType, CounterId, CounterPointer, Error, RelationName, Result, Sequence, SequenceKind,
+};
+use silt_log::{CounterDdl, Ddl, Premise, SequenceDdl};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::{self, refuse};
 use silt_txn::workspace::Workspace;
 
+use super::counters::SettableCounter;
 use super::tokens::Tokens;
-use super::{Defined, already_exists, does_not_exist, identity, sequence_names};
+use super::{Defined, already_exists, counters, does_not_exist, identity, sequence_names};
 
 pub(super) enum SequenceRequest {
     Create { name: WrittenName, if_not_exists: bool, ty: ColumnType, options: Vec<SequenceOptions> },
@@ -186,12 +189,18 @@ pub(super) async fn alter(
             let column = &table.schema.columns[syntax::column(&table, &column)?];
             match &found {
                 FoundSequence::Unused(name, _)
-                    if name.schema() == table.name.schema() && column.sequence().is_none() =>
+                    if name.schema() == table.name.schema() && column.counter().is_none() =>
                 {
                     let alterations = vec![sequence_names::naming(&table, column, Some(name.name()))];
                     Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }
                 }
-                _ => return check_named_after(&found, &table, column),
+                FoundSequence::Unused(..) => return check_named_after(&found, &table, column),
+                FoundSequence::OfColumn(..) => {
+                    check_named_after(&found, &table, column)?;
+                    let (.., pointer) = FoundSequence::OfColumn(&table, column).in_use()?;
+                    catalog.check_may_set(workspace.role(), pointer)?;
+                    Ddl::Counter(CounterDdl::SetOwner { id: pointer.id, table: table.name.clone(), column: column.id })
+                }
             }
         }
         (SequenceChange::Owner(owner), FoundSequence::Unused(name, sequence)) => {
@@ -202,10 +211,8 @@ pub(super) async fn alter(
             return Err(syntax::unsupported("giving a column's sequence an owner other than that of its table"));
         }
         (SequenceChange::Restart(value), _) => {
-            let (table, column, sequence) = found.in_use()?;
-            let first = value.unwrap_or(sequence.start);
-            identity::check_within(table, column, first)?;
-            identity::renumber(workspace, table, column, first.into())
+            let (table, column, _) = found.in_use()?;
+            SettableCounter::of(workspace, &catalog, table, column)?.restart(workspace, value)?
         }
     };
     workspace.push_ddl(ddl).await.map(drop)
@@ -227,7 +234,13 @@ pub(super) async fn take_as_default(
         return Ok(Some((column.default.clone(), table.sequence_name(column))));
     };
     workspace.push_ddl(Ddl::Sequence(SequenceDdl::Remove { name: name.clone(), id: sequence.id })).await?;
-    Ok(Some((ColumnDefault::Sequence(fitted(sequence, column)?), name)))
+    check_integer(column)?;
+    let pointer = counters::declare(workspace, table, column, &sequence, None).await?;
+    if !pointer.is_guest {
+        let owning = CounterDdl::SetOwner { id: pointer.id, table: table.name.clone(), column: column.id };
+        workspace.push_ddl(Ddl::Counter(owning)).await?;
+    }
+    Ok(Some((ColumnDefault::Counter(pointer), name)))
 }
 
 /// The default of a new column that shares the sequence of another, if it is a call of `nextval`. A dump has this for a table
@@ -241,19 +254,22 @@ pub(super) async fn shared_default(
     let Some(text) = argument_of_nextval(default) else { return Ok(None) };
     let catalog = workspace.catalog().await?;
     let found = named_by(&catalog, &text, bindings)?;
-    let (lender, lent, sequence) = match &found {
-        FoundSequence::Unused(name, sequence) => {
-            let tables = catalog.names_in(name.schema()).filter_map(|table| catalog.table_named(table));
-            let mut columns = tables.flat_map(|table| table.schema.columns.iter().map(move |it| (&**table, it)));
-            let named_after = columns.find(|(table, column)| table.sequence_name(column) == *name);
-            named_after.map_or_else(|| found.in_use(), |(table, column)| Ok((table, column, *sequence)))?
+    check_integer(column)?;
+    let (original, pointer) = match &found {
+        FoundSequence::Unused(name, sequence) if let Some((table, awaiting)) = column_awaiting(&catalog, name) => {
+            (table, counters::declare(workspace, table, awaiting, sequence, None).await?)
         }
-        FoundSequence::OfColumn(..) => found.in_use()?,
+        _ => found.in_use().map(|(table, _, pointer)| (table, pointer))?,
     };
-    workspace.rely_on([Premise::definition(&catalog, &lender.name)]);
-    let original = Some(lender.name_digest());
-    let shared = Sequence { kind: SequenceKind::Serial, lender: Some((lender.id, lent.id)), original, ..*sequence };
-    Ok(Some(ColumnDefault::Sequence(fitted(shared, column)?)))
+    workspace.rely_on([Premise::definition(&catalog, &original.name)]);
+    let pointer = CounterPointer { kind: SequenceKind::Serial, ..pointer };
+    Ok(Some(ColumnDefault::Counter(catalog.pointer_for_copy(workspace.role(), original, pointer))))
+}
+
+/// The column that an unused sequence is named after.
+fn column_awaiting<'a>(catalog: &'a Catalog, name: &'a RelationName) -> Option<(&'a Table, &'a Column)> {
+    let mut tables = catalog.names_in(name.schema()).filter_map(|table| catalog.table_named(table).map(|it| &**it));
+    tables.find_map(|table| Some((table, table.schema.columns.iter().find(|it| table.sequence_name(it) == *name)?)))
 }
 
 fn argument_of_nextval(default: &Expr) -> Option<String> {
@@ -265,11 +281,11 @@ fn argument_of_nextval(default: &Expr) -> Option<String> {
     }
 }
 
-/// A sequence is a `BIGINT` unless it says otherwise, but only the values that fit its column are of any use.
-fn fitted(sequence: Sequence, column: &Column) -> Result<Sequence> {
-    let not_integer = || syntax::unsupported("a sequence for a column that is not a SMALLINT, an INT or a BIGINT");
-    let (least, greatest) = Sequence::limits_of(column.ty).ok_or_else(not_integer)?;
-    Ok(Sequence { min: sequence.min.max(least), max: sequence.max.min(greatest), ..sequence })
+fn check_integer(column: &Column) -> Result<()> {
+    refuse(
+        Sequence::limits_of(column.ty).is_none(),
+        "a sequence for a column that is not a SMALLINT, an INT or a BIGINT",
+    )
 }
 
 fn check_named_after(found: &FoundSequence<'_>, table: &Table, column: &Column) -> Result<()> {
@@ -277,7 +293,7 @@ fn check_named_after(found: &FoundSequence<'_>, table: &Table, column: &Column) 
     let usual = RelationName::new(table.name.schema(), table.usual_sequence_name(column));
     match found {
         FoundSequence::Unused(name, _) if *name == wanted || *name == usual => Ok(()),
-        FoundSequence::OfColumn(user, used) if (user.id, used.id) == (table.id, column.id) => Ok(()),
+        FoundSequence::OfColumn(_, used) if counter_id(used) == counter_id(column) => Ok(()),
         _ => Err(Error::unsupported(format!(
             "{}.{} can use only a sequence of its own, named {wanted}",
             table.name, column.name
@@ -299,10 +315,10 @@ pub(crate) fn arguments_of(call: &ast::Function) -> Option<Vec<Expr>> {
 }
 
 impl<'a> FoundSequence<'a> {
-    pub fn in_use(&self) -> Result<(&'a Table, &'a Column, &'a Sequence)> {
+    pub fn in_use(&self) -> Result<(&'a Table, &'a Column, CounterPointer)> {
         match *self {
             Self::OfColumn(table, column) => {
-                Ok((table, column, column.sequence().expect("it was found by its sequence")))
+                Ok((table, column, *column.counter().expect("it was found by its sequence")))
             }
             Self::Unused(ref name, _) => Err(Error::unsupported(format!(
                 "sequence \"{name}\" has no values until it is the default of a column"
@@ -327,15 +343,23 @@ pub(super) fn find<'a>(
         let name = RelationName::new(schema, &written.name);
         let ambiguous =
             |_| syntax::unsupported(format_args!("naming \"{written}\", which is the sequence of two columns,"));
-        let user = catalog.columns_with_sequence(&name).at_most_one().map_err(ambiguous)?;
+        let unused = catalog.namespaces.unused_sequence(&name);
+        // While a dump is restored, a column that shares a sequence can have its name before the owner has taken it.
+        let is_unused = |column| unused.is_some_and(|it| counter_id(column) == Some(CounterId(it.sequence.id.0)));
+        let users = catalog.columns_with_sequence(&name).filter(|(_, column)| !is_unused(column));
+        let user = users.unique_by(|(_, column)| counter_id(column)).at_most_one().map_err(ambiguous)?;
         if let Some((table, column)) = user {
             return Ok(Some(FoundSequence::OfColumn(table, column)));
         }
-        if let Some(unused) = catalog.namespaces.unused_sequence(&name) {
+        if let Some(unused) = unused {
             return Ok(Some(FoundSequence::Unused(name, &unused.sequence)));
         }
     }
     Ok(None)
+}
+
+fn counter_id(column: &Column) -> Option<CounterId> {
+    column.counter().map(|pointer| pointer.id)
 }
 
 fn no_such_sequence(name: impl std::fmt::Display) -> Error {

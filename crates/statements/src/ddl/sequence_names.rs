@@ -49,7 +49,7 @@ pub(super) fn choose_for(catalog: &Catalog, table: &Table, schema: &mut Schema) 
 /// By the name of each column whose sequence needs one.
 fn new_names(catalog: &Catalog, table: &Table) -> BTreeMap<String, String> {
     let (schema, mut names) = (table.name.schema(), BTreeMap::new());
-    if numbered(catalog, table).next().is_none() {
+    if numbered(table).next().is_none() {
         return names;
     }
     // A dump must tell them apart in PostgreSQL too, unless the table's own name is too long for that.
@@ -58,9 +58,9 @@ fn new_names(catalog: &Catalog, table: &Table) -> BTreeMap<String, String> {
     let mut taken: HashSet<_> = catalog.names_in(schema).chain([&table.name]).map(kept).collect();
     taken.extend(table.key_name().map(|name| cut(&name, limit).to_owned()));
     for other in catalog.tables.values().filter(|it| it.name != table.name && it.name.schema() == schema) {
-        taken.extend(numbered(catalog, other).map(|column| kept(&other.sequence_name(column))));
+        taken.extend(numbered(other).map(|column| kept(&other.sequence_name(column))));
     }
-    for column in numbered(catalog, table) {
+    for column in numbered(table) {
         let wanted = table.sequence_name(column);
         if !taken.insert(kept(&wanted)) {
             let numbers = (1_u32..).map(|number| number.to_string());
@@ -72,8 +72,8 @@ fn new_names(catalog: &Catalog, table: &Table) -> BTreeMap<String, String> {
     names
 }
 
-fn numbered<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item = &'a Column> {
-    table.schema.columns.iter().filter(|column| catalog.owns_sequence(column))
+fn numbered(table: &Table) -> impl Iterator<Item = &Column> {
+    table.schema.columns.iter().filter(|column| column.counter().is_some())
 }
 
 /// Gives a column's sequence this name. The usual one is not stored, so that it follows a rename.
@@ -84,7 +84,7 @@ pub(super) fn naming(table: &Table, column: &Column, name: Option<&str>) -> Alte
 
 /// The DDL that forgets a sequence which has gone with its column's default. `pg_restore --clean` drops the two in turn.
 pub(super) fn forgetting(catalog: &Catalog, name: &RelationName) -> Option<Ddl> {
-    let had_it = |column: &&Column| column.sequence().is_none() && column.sequence_name.as_deref() == Some(name.name());
+    let had_it = |column: &&Column| column.counter().is_none() && column.sequence_name.as_deref() == Some(name.name());
     catalog.names_in(name.schema()).filter_map(|table| catalog.table_named(table)).find_map(|table| {
         let alterations = vec![naming(table, table.schema.columns.iter().find(had_it)?, None)];
         Some(Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations })

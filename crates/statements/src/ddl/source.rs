@@ -1,7 +1,7 @@
 //! `CREATE SOURCE`, `ALTER SOURCE` and `DROP SOURCE`.
 
 use silt_core::catalog::{
-    Catalog, DatabaseSource, MirrorState, MirroredTable, SkippedRecords, SourceKind, SourceOptions,
+    Catalog, DatabaseSource, MirrorState, MirroredTable, SkippedRecords, SourceKind, SourceOptions, TopicAnswer,
 };
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
@@ -14,6 +14,7 @@ use silt_txn::values::syntax::refuse;
 use silt_txn::workspace::Workspace;
 
 use super::Defined;
+use super::fill::{self, FillRequest};
 use super::tokens::Tokens;
 
 pub(super) enum SourceRequest {
@@ -32,6 +33,9 @@ pub(super) enum SourceAction {
     Connect(String),
     AddTopic(String),
     Skip(WrittenName, SkippedRecords),
+    Fill(FillRequest),
+    FillAsTold(bool),
+    Answer(WrittenName, String),
 }
 
 pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<SourceRequest>> {
@@ -83,6 +87,8 @@ fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
             } else if tokens.eat("shard_column =") {
                 new.options.shard_column = Some(tokens.string()?);
                 refuse(new.options.shard_column.as_deref() == Some(""), "a shard_column with no name")?;
+            } else if kind == SourceKind::Kafka && tokens.eat("new_columns =") {
+                new.options.fills_as_told = parse_new_columns(tokens)?;
             } else if kind == SourceKind::Kafka {
                 new.options.has_binary_decimals = Some(parse_decimal_mode(tokens)?);
             } else if tokens.eat("unlimited_wal = true") {
@@ -97,9 +103,20 @@ fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
     Ok(SourceRequest::Create { new, schema })
 }
 
+/// Returns whether it is `as_told`.
+fn parse_new_columns(tokens: &mut Tokens) -> Result<bool> {
+    match &*tokens.string()? {
+        "as_told" => Ok(true),
+        "held" => Ok(false),
+        _ => Err(Error::invalid(SqlState::INVALID_PARAMETER, "new_columns must be 'held' or 'as_told'")),
+    }
+}
+
 /// Returns whether it is Debezium's `precise`.
 fn parse_decimal_mode(tokens: &mut Tokens) -> Result<bool> {
-    let wrong = tokens.expected("schema = '…', shard_column = '…', or decimal_handling_mode = 'precise' or 'string'");
+    let wrong = tokens.expected(
+        "schema = '…', shard_column = '…', new_columns = '…', or decimal_handling_mode = 'precise' or 'string'",
+    );
     match tokens.eat("decimal_handling_mode =").then(|| tokens.string()).transpose()?.as_deref() {
         Some("precise") => Ok(true),
         Some("string") => Ok(false),
@@ -122,6 +139,10 @@ fn parse_skipped(tokens: &mut Tokens) -> Result<SkippedRecords> {
 fn parse_action(tokens: &mut Tokens) -> Result<SourceAction> {
     Ok(if tokens.eat("pause") {
         SourceAction::Pause
+    } else if tokens.eat("resume table") {
+        let table = tokens.relation()?;
+        tokens.expect("with")?;
+        SourceAction::Answer(table, tokens.name()?)
     } else if tokens.eat("resume") {
         SourceAction::Resume
     } else if tokens.eat("add table") {
@@ -136,10 +157,17 @@ fn parse_action(tokens: &mut Tokens) -> Result<SourceAction> {
         SourceAction::AddTopic(tokens.string()?)
     } else if tokens.eat("skip table") {
         SourceAction::Skip(tokens.relation()?, parse_skipped(tokens)?)
+    } else if tokens.eat("fill") {
+        let (table, column) = tokens.column()?;
+        SourceAction::Fill(fill::parse_rest(tokens, table, column)?)
+    } else if tokens.eat("set") {
+        tokens.expect("( new_columns =")?;
+        let is_as_told = parse_new_columns(tokens)?;
+        tokens.expect(")").map(|()| SourceAction::FillAsTold(is_as_told))?
     } else {
-        return Err(
-            tokens.expected("PAUSE, RESUME, ADD TABLE, ADD TOPIC, DROP TABLE, RECOPY TABLE, SKIP TABLE or CONNECTION")
-        );
+        return Err(tokens.expected(
+            "PAUSE, RESUME, ADD TABLE, ADD TOPIC, DROP TABLE, RECOPY TABLE, SKIP TABLE, FILL, SET or CONNECTION",
+        ));
     })
 }
 
@@ -157,7 +185,7 @@ pub(super) async fn perform(workspace: &mut Workspace, request: SourceRequest, b
         SourceRequest::Alter { name, action } => {
             // One that is being dropped may need its password again.
             let source = SourceDdl::find(&catalog, &name, matches!(action, SourceAction::Connect(_)))?;
-            Ok(Defined::noting("ALTER SOURCE", Box::pin(alter(workspace, &catalog, source, action)).await?))
+            Ok(Defined::noting("ALTER SOURCE", Box::pin(alter(workspace, &catalog, source, action, bindings)).await?))
         }
         SourceRequest::Drop { name, if_exists, force } => {
             let notice = match SourceDdl::named(&catalog, &name, force).last() {
@@ -202,6 +230,7 @@ async fn alter(
     catalog: &Catalog,
     source: &DatabaseSource,
     action: SourceAction,
+    bindings: &Bindings,
 ) -> Result<Option<String>> {
     let is_kafka = source.kind() == SourceKind::Kafka;
     let awaited = |table: &WrittenName| source.awaited_topics.iter().find(|topic| table_of_topic(topic) == table.name);
@@ -209,6 +238,14 @@ async fn alter(
         SourceAction::AddTopic(_) | SourceAction::Skip(..) if !is_kafka => {
             return Err(Error::unsupported("ADD TOPIC and SKIP TABLE are only for a source from Kafka"));
         }
+        SourceAction::Fill(_) | SourceAction::FillAsTold(_) if !is_kafka => {
+            return Err(Error::unsupported("FILL and new_columns are only for a source from Kafka"));
+        }
+        SourceAction::Fill(request) => {
+            let mirror = mirror_of(catalog, source, &request.table)?;
+            return Box::pin(fill::fill_source(workspace, source, &mirror, request, bindings)).await;
+        }
+        SourceAction::FillAsTold(is_on) => SourceAlteration::FillAsTold(is_on),
         SourceAction::AddTopic(topic) => return add_topics(workspace, &source.name, vec![topic]).await,
         SourceAction::Skip(table, records) => SourceAlteration::Skip(mirror_of(catalog, source, &table)?, records),
         SourceAction::DropTable(table) if let Some(topic) = awaited(&table) => {
@@ -216,6 +253,12 @@ async fn alter(
         }
         SourceAction::AddTable(table) => return add_table(workspace, source, origin_name(table)).await,
         SourceAction::Pause => SourceAlteration::Pause,
+        SourceAction::Answer(table, word) => {
+            let mut offered = source.question().into_iter().flat_map(|question| question.answers());
+            let answer = offered.find(|answer| answer.word().eq_ignore_ascii_case(&word));
+            // `RESUME` never takes this one, and the log tells which it does.
+            SourceAlteration::Answer(mirror_of(catalog, source, &table)?, *answer.unwrap_or(&TopicAnswer::Recopy))
+        }
         SourceAction::Resume => SourceAlteration::Resume,
         SourceAction::DropTable(table) => SourceAlteration::DropTable(mirror_of(catalog, source, &table)?),
         SourceAction::Recopy(table) => SourceAlteration::Recopy(mirror_of(catalog, source, &table)?),

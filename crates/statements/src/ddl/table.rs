@@ -6,7 +6,6 @@ use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuil
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, CreateTableOptions, Expr, SqlOption};
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::names::split_names;
 use silt_core::{
     Column, ColumnDefault, ColumnId, ColumnType, Error, HIDDEN_KEY, RelationName, Result, Schema, SchemaVersion,
     SequenceKind, Value,
@@ -23,8 +22,9 @@ use silt_txn::values::syntax::{self, refuse, unsupported};
 use silt_txn::workspace::Workspace;
 
 use super::constraints::{DeclaredCheck, DeclaredConstraints};
-use super::identity;
 use super::sequence::shared_default;
+use super::table_options::{TtlOptions, ids, is_heap_option, listed_names};
+use super::{counters, identity};
 
 /// Returns the checks too, which can be added only to a table that exists.
 pub(super) async fn create_table(
@@ -62,6 +62,11 @@ pub(super) async fn create_table(
         key,
         version_column: None,
         migrated_in: None,
+        added_in: None,
+        moved_in: None,
+        marks: None,
+        is_reordered: false,
+        ttl: None,
         constraints: constraints.named,
     };
     let tablets = apply_options(&name, &create.table_options, &mut schema)?;
@@ -105,8 +110,12 @@ pub(super) async fn define_column(
     let ty = serial.map_or_else(|| declared_type(&definition.data_type), Ok).map_err(located)?;
     let mut column =
         Column { second_digits: second_digits(&definition.data_type), ..Column::new(ColumnId::ZERO, &name, ty) };
-    let sequence = serial.map(|_| identity::define_sequence(workspace, ty, SequenceKind::Serial, &[])).transpose()?;
-    let mut defaults = Vec::from_iter(sequence.map(ColumnDefault::Sequence));
+    let mut sequence =
+        serial.map(|_| identity::define_sequence(workspace, ty, SequenceKind::Serial, &[])).transpose()?;
+    let mut defaults = Vec::new();
+    if let Some(sequence) = &sequence {
+        defaults.push(ColumnDefault::Counter(counters::create(workspace, sequence).await?));
+    }
     let mut is_declared_null = false;
     for option in &definition.options {
         match &option.option {
@@ -123,8 +132,9 @@ pub(super) async fn define_column(
             ColumnOption::Generated {
                 generated_as, sequence_options: Some(options), generation_expr: None, ..
             } => {
-                let sequence = identity::define_sequence(workspace, ty, identity::kind_of(generated_as), options);
-                defaults.push(ColumnDefault::Sequence(sequence.map_err(located)?));
+                let defined = identity::define_sequence(workspace, ty, identity::kind_of(generated_as), options);
+                let defined = sequence.insert(defined.map_err(located)?);
+                defaults.push(ColumnDefault::Counter(counters::create(workspace, defined).await?));
                 column.sequence_name = identity::name_among(options).map(str::to_owned);
             }
             // These order text by its bytes, as Silt always does.
@@ -138,7 +148,7 @@ pub(super) async fn define_column(
         .at_most_one()
         .map_err(|_| located(syntax::syntax_error("it has more than one default")))?;
     column.default = default.unwrap_or(column.default);
-    column.nullable &= column.sequence().is_none_or(|sequence| sequence.lender.is_some());
+    column.nullable &= sequence.is_none();
     if is_declared_null && !column.nullable {
         return Err(located(syntax::syntax_error("it cannot be both NULL and NOT NULL")));
     }
@@ -243,22 +253,6 @@ pub(super) fn column_name(ident: &ast::Ident) -> Result<String> {
     Ok(name)
 }
 
-fn ids(table: &RelationName, columns: &[Column], names: Vec<String>) -> Result<Vec<ColumnId>> {
-    if let Some(name) = names.iter().duplicates().next() {
-        return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, format!("{table}: column \"{name}\" is listed twice")));
-    }
-    let id = |name: &String| {
-        let absent = || {
-            Error::invalid(
-                SqlState::UNDEFINED_COLUMN,
-                format!("column \"{name}\" of relation \"{table}\" does not exist"),
-            )
-        };
-        columns.iter().find(|column| column.name == *name).map(|column| column.id).ok_or_else(absent)
-    };
-    names.iter().map(id).collect()
-}
-
 /// A dump adds primary keys only after the rows. A table with a `version_column` cannot wait, so its key is also an option.
 fn key_option(options: &CreateTableOptions) -> Option<Vec<String>> {
     let CreateTableOptions::With(options) = options else { return None };
@@ -277,16 +271,6 @@ fn option_text(value: &Expr) -> String {
     }
 }
 
-/// A list of names, quoted or not, as they would be in SQL. But a name with a space in it needs no quotes.
-fn listed_names(text: &str) -> Vec<String> {
-    let name = |name: &str| {
-        let inside = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
-        inside.map_or_else(|| name.to_ascii_lowercase(), str::to_owned)
-    };
-    let names = split_names(text, ',').filter(|names| !names.is_empty());
-    names.unwrap_or_else(|| text.split(',').map(str::trim).map(name).collect())
-}
-
 /// Returns the number of tablets, if it is given.
 fn apply_options(table: &RelationName, options: &CreateTableOptions, schema: &mut Schema) -> Result<Option<u32>> {
     let options = match options {
@@ -295,12 +279,14 @@ fn apply_options(table: &RelationName, options: &CreateTableOptions, schema: &mu
         // They are not quoted, because the parser reads `PASSWORD …` as one of them.
         _ => return Err(unsupported("a table option outside WITH (…)")),
     };
-    let mut tablets = None;
+    let (mut tablets, mut ttl) = (None, TtlOptions::default());
     for option in options {
         let invalid = || {
             Error::invalid(
                 SqlState::INVALID_PARAMETER,
-                format!("{table}: {option} is not valid; the options are order_by, tablets and version_column"),
+                format!(
+                    "{table}: {option} is not valid; the options are order_by, tablets, ttl, ttl_column and version_column"
+                ),
             )
         };
         let SqlOption::KeyValue { key, value } = option else { return Err(invalid()) };
@@ -313,10 +299,12 @@ fn apply_options(table: &RelationName, options: &CreateTableOptions, schema: &mu
                 schema.version_column = Some(listed()?.into_iter().exactly_one().map_err(|_| invalid())?)
             }
             "primary_key" => {}
-            // These tune PostgreSQL's heap, which Silt does not have, and they change no answer there either.
-            hint if hint == "fillfactor" || hint.starts_with("autovacuum_") => {}
+            "ttl" => ttl.age = Some(text),
+            "ttl_column" => ttl.column = Some(listed()?.into_iter().exactly_one().map_err(|_| invalid())?),
+            name if is_heap_option(name) => {}
             _ => return Err(invalid()),
         }
     }
+    schema.ttl = ttl.finish(table)?;
     Ok(tablets)
 }

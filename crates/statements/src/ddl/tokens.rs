@@ -13,6 +13,7 @@ const MAX_TEXT_BYTES: usize = 64 << 10;
 pub(super) struct Tokens {
     tokens: Vec<TokenWithSpan>,
     next: usize,
+    text: String,
 }
 
 impl Tokens {
@@ -27,7 +28,7 @@ impl Tokens {
         let mut tokens = tokens.map_err(|error| error_at(error.location, "a quote or comment is malformed"))?;
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
         tokens.pop_if(|last| last.token == Token::SemiColon);
-        Ok(Self { tokens, next: 0 })
+        Ok(Self { tokens, next: 0, text: sql.to_owned() })
     }
 
     pub fn is_at_end(&self) -> bool {
@@ -124,6 +125,41 @@ impl Tokens {
 
     pub fn number<T: std::str::FromStr>(&mut self) -> Result<T> {
         self.take("a number", |token| if let Token::Number(digits, _) = token { digits.parse().ok() } else { None })
+    }
+
+    /// Moves on only if `read` succeeds.
+    pub fn attempt<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Option<T> {
+        let start = self.next;
+        read(self).inspect_err(|_| self.next = start).ok()
+    }
+
+    /// The rest of the statement, as it was written.
+    pub fn rest(&mut self) -> String {
+        self.text_until(self.tokens.len())
+    }
+
+    /// Moves past a pair of parentheses, and returns what is between them, as it was written.
+    pub fn in_parentheses(&mut self) -> Result<String> {
+        self.expect("(")?;
+        let mut depth = 1;
+        let length = self.tokens[self.next..].iter().position(|token| {
+            depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+            depth == 0
+        });
+        let text = self.text_until(length.map_or(self.tokens.len(), |length| self.next + length));
+        self.expect(")").map(|()| text)
+    }
+
+    fn text_until(&mut self, end: usize) -> String {
+        let rest = &self.tokens[std::mem::replace(&mut self.next, end)..end];
+        let Some((first, last)) = rest.first().zip(rest.last()) else { return String::new() };
+        let mut at = Location::new(1, 1);
+        let is_within = |character: &char| {
+            let next =
+                if *character == '\n' { Location::new(at.line + 1, 1) } else { Location::new(at.line, at.column + 1) };
+            (first.span.start..last.span.end).contains(&std::mem::replace(&mut at, next))
+        };
+        self.text.chars().filter(is_within).collect()
     }
 
     /// One or more items, with commas between them.

@@ -14,7 +14,6 @@
 //!    it, and the first two rules hold in the order of the commits.
 
 use std::cmp::Reverse;
-use std::ops::ControlFlow;
 use std::slice;
 
 use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, Expr, ObjectType, TableAlias};
@@ -28,17 +27,23 @@ use silt_log::{Ddl, Premise};
 use silt_query::{Naming, QueryDescription, ResultColumn, narrow_aggregated, pin_names, visit_regclass_names};
 use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::types::{PgType, TimeZone, input};
-use silt_sql::walk::walk_expressions;
 use silt_txn::overlay::with_all_under;
 use silt_txn::values::literal::{self, Bindings};
 use silt_txn::values::stored;
 use silt_txn::values::syntax::{self, derived, quoted, refuse};
 use silt_txn::workspace::Workspace;
 
-use super::reshaping::{Effect, Reshaping};
-use super::{Defined, already_exists, instants, sequence_names, temporary};
+use super::reshaping::{Effect, Reshaping, rewritten};
+use super::{Defined, already_exists, instants, policy_reshaping, sequence_names, temporary};
 
-const OTHER_OPTIONS: &str = "an option of a view other than security_barrier";
+const OTHER_OPTIONS: &str = "an option of a view other than security_barrier and security_invoker";
+
+fn costly_reads(view: &RelationName, columns: &[String]) -> String {
+    let columns = columns.iter().map(|name| format!("\"{name}\"")).join(", ");
+    format!(
+        "a read of \"{view}\" visits each value of {columns} in each of its groups, and scans the table if those are nearly as many as its rows"
+    )
+}
 
 pub(super) async fn create_view(
     workspace: &mut Workspace,
@@ -49,11 +54,15 @@ pub(super) async fn create_view(
     let verb = if is_materialized { "CREATE MATERIALIZED VIEW" } else { "CREATE VIEW" };
     refuse(create.if_not_exists && !is_materialized, "this CREATE VIEW")?;
     refuse(create.or_replace && is_materialized, "CREATE OR REPLACE MATERIALIZED VIEW")?;
-    let is_barrier = match &create.options {
-        CreateTableOptions::None => false,
-        CreateTableOptions::With(options) if let [ast::SqlOption::KeyValue { key, value }] = &options[..] => {
-            barrier_option(&syntax::name(key), value.to_string().trim_matches('\''))?
+    let option = |option: &ast::SqlOption| match option {
+        ast::SqlOption::KeyValue { key, value } => {
+            ViewOption::of(&syntax::name(key), value.to_string().trim_matches('\''))
         }
+        _ => Err(syntax::unsupported(OTHER_OPTIONS)),
+    };
+    let options: Vec<_> = match &create.options {
+        CreateTableOptions::None => Vec::new(),
+        CreateTableOptions::With(options) => options.iter().map(option).try_collect()?,
         _ => return Err(syntax::unsupported(OTHER_OPTIONS)),
     };
     refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
@@ -77,10 +86,11 @@ pub(super) async fn create_view(
         return Ok(Defined::noting(verb, Some(already_exists(&name))));
     }
     sequence_names::check_free(&catalog, &name)?;
+    let mut itemized = Vec::new();
     if is_materialized {
         refuse(name.is_temporary(), "a materialized view that is temporary, or reads what is temporary,")?;
         let scope = workspace.scope_to_describe(&query, bindings).await?;
-        workspace.resources().engine.check_materialized(bindings.query(query.clone(), &scope)).await?;
+        itemized = workspace.resources().engine.check_materialized(bindings.query(query.clone(), &scope)).await?;
     } else if create.or_replace && catalog.view_named(&name).is_some() {
         check_kind(&catalog, &name, ObjectType::View)?;
     }
@@ -108,6 +118,7 @@ pub(super) async fn create_view(
         ));
     }
     let notice = (reads_temporary && !create.temporary).then(|| format!("view \"{name}\" will be a temporary view"));
+    let notice = notice.or_else(|| (!itemized.is_empty()).then(|| costly_reads(&name, &itemized)));
     let mut bound_names = described.relations;
     let mut regclass_names = Vec::new();
     visit_regclass_names(&mut query, |written| {
@@ -129,7 +140,7 @@ pub(super) async fn create_view(
         })?;
         bound_names.entry(written).or_insert(found);
     }
-    let view = View { is_barrier, is_materialized, ..stored::view(query, bound_names)? };
+    let view = with_options(View { is_materialized, ..stored::view(query, bound_names)? }, &options)?;
     if catalog.view_named(&name).is_some() {
         // The old columns were planned as well as the new ones.
         workspace.rely_on(definitions(&catalog, [&view.depends_on[..], slice::from_ref(&name)].concat(), None));
@@ -176,13 +187,35 @@ pub(super) fn check_kind(catalog: &Catalog, name: &RelationName, kind: ObjectTyp
     }
 }
 
-/// Whether this option makes a view a security barrier.
-pub(super) fn barrier_option(name: &str, value: &str) -> Result<bool> {
-    refuse(name != "security_barrier", OTHER_OPTIONS)?;
-    let value =
-        input::text(ColumnType::Boolean, value.as_bytes(), &TimeZone::utc(), &mut Vec::new()).map(Datum::to_value);
-    let value = value.map_err(|_| Error::invalid(SqlState::INVALID_PARAMETER, "security_barrier must be a boolean"))?;
-    Ok(value.as_datum() == Datum::Int(1))
+#[derive(Clone, Copy, Debug)]
+pub(super) enum ViewOption {
+    Barrier(bool),
+    Invoker(bool),
+}
+
+pub(super) fn with_options(mut view: View, options: &[ViewOption]) -> Result<View> {
+    for &option in options {
+        match option {
+            ViewOption::Barrier(is_on) => view.is_barrier = is_on,
+            ViewOption::Invoker(is_on) => view.is_invoker = is_on,
+        }
+    }
+    refuse(view.is_materialized && view.is_invoker, "security_invoker for a materialized view").map(|()| view)
+}
+
+impl ViewOption {
+    pub fn of(name: &str, value: &str) -> Result<Self> {
+        let option = match name {
+            "security_barrier" => Self::Barrier,
+            "security_invoker" => Self::Invoker,
+            _ => return Err(syntax::unsupported(OTHER_OPTIONS)),
+        };
+        let value =
+            input::text(ColumnType::Boolean, value.as_bytes(), &TimeZone::utc(), &mut Vec::new()).map(Datum::to_value);
+        let value =
+            value.map_err(|_| Error::invalid(SqlState::INVALID_PARAMETER, format!("{name} must be a boolean")))?;
+        Ok(option(value.as_datum() == Datum::Int(1)))
+    }
 }
 
 fn has_suffix(columns: &[ResultColumn]) -> bool {
@@ -280,7 +313,11 @@ async fn check_blind_change(workspace: &mut Workspace, view: &RelationName, alte
     above.into_iter().find(|user| is_anothers(user)).map_or(Ok(()), |user| Err(in_the_way(user, altered)))
 }
 
-async fn describe_view(workspace: &mut Workspace, query: ast::Query, bindings: &Bindings) -> Result<QueryDescription> {
+pub(super) async fn describe_view(
+    workspace: &mut Workspace,
+    query: ast::Query,
+    bindings: &Bindings,
+) -> Result<QueryDescription> {
     let scope = workspace.scope_to_describe(&query, bindings).await?;
     workspace.resources().engine.describe(bindings.query(query, &scope)).await
 }
@@ -362,30 +399,8 @@ async fn reshape_under_views(
             return Err(in_the_way(&name, relation));
         }
     }
+    Box::pin(policy_reshaping::follow_reshaping(workspace, &reshaping, relation, &catalog)).await?;
     Ok(has_effect)
-}
-
-/// The view with a text that means what it did before `relation` was reshaped, if there can be one.
-pub(super) fn rewritten(view: &View, reshaping: &Reshaping, relation: &RelationName) -> Result<Option<View>> {
-    // The rewritten table goes by an alias, so a column's schema could no longer tell it from a namesake.
-    let bound_names = view.bindings();
-    let spellings =
-        bound_names.iter().filter(|(_, meant)| *meant == relation).map(|(written, _)| &written.name).collect_vec();
-    if bound_names.iter().any(|(written, meant)| meant != relation && spellings.contains(&&written.name))
-        && has_column_with_schema(view)?
-    {
-        return Ok(None);
-    }
-    let View { is_barrier, is_materialized, .. } = *view;
-    Ok(Some(View { is_barrier, is_materialized, ..stored::view(reshaping.rewritten(view)?, bound_names)? }))
-}
-
-fn has_column_with_schema(view: &View) -> Result<bool> {
-    let found = walk_expressions(&stored::query_of(view)?, |expr| match expr {
-        Expr::CompoundIdentifier(path) if path.len() > 2 => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    });
-    Ok(found.is_break())
 }
 
 fn in_the_way(view: &RelationName, table: &RelationName) -> Error {

@@ -7,14 +7,12 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use datafusion::sql::sqlparser::ast::{
-    self, Expr, Insert, OnConflictAction, OnInsert, SelectItem, SetExpr, TableObject,
-};
+use datafusion::sql::sqlparser::ast::{self, Expr, Insert, OnConflictAction, OnInsert, SetExpr, TableObject};
 use futures::TryStreamExt;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, ColumnType, Error, Result, Value, key};
-use silt_query::Overriding;
+use silt_query::{Overriding, StatementClause};
 use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::walk_expressions;
 use silt_txn::checks;
@@ -126,25 +124,18 @@ pub(super) fn places(
     let mut places = ParameterPlaces::default();
     match &target.source {
         InsertSource::Values(rows) => {
-            let positions = rows.iter().flat_map(|row| row.iter().zip(target.schema_columns()));
-            let others =
-                positions.filter(|(expr, column)| !places.take(expr, column) && !syntax::is_default_keyword(expr));
-            let others = others.map(|(expr, _)| expr.clone()).collect();
-            places.queries.push(target.select(others));
+            for row in rows {
+                places.add_values(row.iter().zip(target.schema_columns()), |values| Ok(target.select(values)))?;
+            }
         }
         InsertSource::Query(query) => {
-            query.with.iter().flat_map(|with| &with.cte_tables).for_each(|cte| places.note_computed(&cte.query));
-            query.body.as_select().iter().for_each(|select| places.note_computed(&select.from));
-            let items = query.body.as_select().map_or(&[][..], |select| &select.projection);
-            for (item, column) in items.iter().zip(target.schema_columns()) {
-                let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { break };
-                places.take(expr, column);
-            }
-            places.queries.push((**query).clone());
+            let stored_as = target.schema_columns().map(|column| column.ty.into()).collect();
+            places.clauses.push(StatementClause { query: (**query).clone(), stored_as });
         }
     }
     if let OnConflict::Update(request) = OnConflict::read(&target.table, insert, with, false)? {
-        request.add_places(&mut places)?;
+        request.add_values(&mut places)?;
+        request.add_choice(&mut places)?;
         places.substitutes.push(on_conflict::no_proposed_rows(&target.table)?);
     }
     Ok(places)
@@ -322,7 +313,7 @@ pub(super) async fn insert_runs(
     }
     workspace.keep(&mut write, writer.take_batch()).await?;
     if insert.on.is_none() {
-        generated_keys::require_new(workspace, &mut writer, &mut write).await?;
+        generated_keys::require_new(workspace, writer.take_generated_keys(), &mut write).await?;
     }
     // The stored key may have the other zero.
     if writer.has_zero_in_key {

@@ -4,6 +4,7 @@ mod by_key;
 mod cache;
 mod column_source;
 mod copy;
+mod expiry;
 mod insert;
 mod merge;
 mod on_conflict;
@@ -24,8 +25,9 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
 use futures::future::BoxFuture;
 use silt_core::Result;
 use silt_core::access::{Privileges, RoleId};
-use silt_log::sequence_gone;
-use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn, StatementValues, check_qualifiers};
+use silt_core::catalog::Catalog;
+use silt_log::counter_gone;
+use silt_query::{ParameterTypes, ParsePermit, QuerySettings, ResultColumn, StatementValues, check_qualifiers};
 use silt_sql::types::{Parameter, PgType};
 use silt_txn::Transaction;
 use silt_txn::TransactionManager;
@@ -33,9 +35,10 @@ use silt_txn::commit::CommitEnding;
 use silt_txn::values::literal::Bindings;
 use silt_txn::workspace::Workspace;
 
-use self::cache::ParseCache;
+use self::cache::{ParseCache, ParsedWrite};
 pub(crate) use self::copy::serve_loads;
-pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Export};
+pub use self::copy::{CopyDecoder, CopyFormat, CopyHeader, CopyIn, CopyOptions, CopyStatement, Export};
+pub use self::expiry::keep_expiring;
 use self::merge::MergeRequest;
 use self::parameters::ParameterPlaces;
 use self::request::UpdateRequest;
@@ -99,18 +102,22 @@ impl SqlWriter {
         settings: &Arc<QuerySettings>,
     ) -> Result<Done> {
         let workspace = transaction.workspace();
-        let (statement, _permit) = self.parse(workspace, sql, parameters).await?;
-        if !may_be_blind(&statement) {
+        let (parsed, _permit) = self.parse(workspace, sql, parameters).await?;
+        let statement = &parsed.statement;
+        if !may_be_blind(statement) {
             workspace.refuse_if_assumed()?;
         }
-        let bindings = match may_share_snapshot(&statement) {
+        let bindings = match may_share_snapshot(statement) {
             true => workspace.begin_pipelined_statement(parameters, settings),
             false => workspace.begin_statement(parameters, settings),
         };
-        let mut done = perform(workspace, &statement, &bindings).await?;
-        let repeats = Vec::from_iter(workspace.take_repeats().into_iter().map(|parameters| bindings.with(parameters)));
+        let types = parameter_types(workspace, sql, &parsed, &bindings).await?;
+        let bindings = with_types(bindings, types.as_deref());
+        let mut done = perform(workspace, statement, &bindings).await?;
+        let repeats = workspace.take_repeats().into_iter();
+        let repeats = Vec::from_iter(repeats.map(|parameters| with_types(bindings.with(parameters), types.as_deref())));
         if !repeats.is_empty() {
-            done.repeats = Box::pin(repeats::run(workspace, &statement, &repeats)).await;
+            done.repeats = Box::pin(repeats::run(workspace, statement, &repeats)).await;
             metrics::counter!("silt_txn_repeats_total").increment(done.repeats.len() as u64);
         }
         Ok(done)
@@ -142,17 +149,22 @@ impl SqlWriter {
             transaction.commit().await?;
             return Ok(done);
         }
-        let (statement, _permit) = self.parse(transaction.workspace(), sql, parameters).await?;
+        let (parsed, _permit) = self.parse(transaction.workspace(), sql, parameters).await?;
+        let statement = &parsed.statement;
         let (mut workspace, mut commit) = transaction.begin_commit();
-        if may_be_blind(&statement) {
+        if may_be_blind(statement) {
             workspace.assume_catalog().await;
         }
         loop {
             let bindings = workspace.begin_statement(parameters, settings);
             workspace.fresh_catalog().await?;
-            let mut done = match perform(&mut workspace, &statement, &bindings).await {
-                // Someone's DDL has replaced the sequence since this round's snapshot, or the round had no snapshot.
-                Err(error) if error == sequence_gone() || workspace.assumed().is_some() => {
+            let done = match parameter_types(&mut workspace, sql, &parsed, &bindings).await {
+                Ok(types) => perform(&mut workspace, statement, &with_types(bindings, types.as_deref())).await,
+                Err(error) => Err(error),
+            };
+            let mut done = match done {
+                // Someone's DDL has set a counter since this round's snapshot, or the round had no snapshot.
+                Err(error) if error == counter_gone() || workspace.assumed().is_some() => {
                     workspace.start_over();
                     continue;
                 }
@@ -209,7 +221,7 @@ impl SqlWriter {
         settings: &Arc<QuerySettings>,
     ) -> Result<CopyIn> {
         let _permit = transaction.workspace().resources().engine.admit(settings.role, sql).await?;
-        CopyIn::begin(transaction, &self.cache.copy(sql)?, settings).await
+        CopyIn::begin(transaction, self.cache.copy(sql)?, settings).await
     }
 
     /// Runs a `COPY … FROM 's3://…'`, and counts its rows. `is_last` says that the transaction will commit straight after it.
@@ -252,38 +264,16 @@ impl SqlWriter {
     ) -> BoxFuture<'a, Result<StatementTypes>> {
         Box::pin(async move {
             let workspace = transaction.workspace();
-            let (statement, _permit) = self.parse(workspace, sql, &[]).await?;
+            let (parsed, _permit) = self.parse(workspace, sql, &[]).await?;
+            let statement = &parsed.statement;
             let bindings = workspace.begin_statement(&[], settings);
-            let (with, statement) = split_with(&statement);
-            let catalog = workspace.fresh_catalog().await?;
-            let mut columns = None;
-            let mut places = match statement {
-                Statement::Merge(merge) => MergeRequest::read(&catalog, merge, with, &bindings)?.places()?,
-                Statement::Query(query) if ddl::query_in(statement).is_none() => {
-                    let calls = SequenceCalls::read(query)?;
-                    columns = Some(calls.columns.clone());
-                    calls.places()
-                }
-                Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
-                Statement::Update(_) | Statement::Delete(_) => {
-                    UpdateRequest::read(&catalog, statement, with, &bindings)?.places()?
-                }
-                statement => {
-                    ParameterPlaces { queries: Vec::from_iter(ddl::query_in(statement)), ..Default::default() }
-                }
-            };
-            if let Some(returning) = Returning::read(&catalog, statement, with, &bindings)? {
-                let mut scope = workspace.scope_of(&returning.query).await?;
-                scope.substitutes.push(returning.substitute(&[])?);
-                let query = Query { parameters: declared.to_vec(), ..bindings.query(returning.query.clone(), &scope) };
-                columns = Some(workspace.resources().engine.describe(query).await?.columns);
-                places.substitutes.push(returning.substitute(&[])?);
-                if matches!(statement, Statement::Update(_)) {
-                    places.earlier.push(returning.query.clone());
-                }
-                places.queries.push(returning.query);
+            let places = places_of(&*workspace.fresh_catalog().await?, statement, &bindings)?;
+            let mut known = declared.to_vec();
+            if parsed.repeats_untyped(declared) {
+                let bindings = bindings.with(known);
+                known = places.first_types(workspace, sql, statement, &bindings).await?.described(declared);
             }
-            Ok((places.types(workspace, &bindings).await?, columns))
+            places.describe(workspace, known, &bindings).await
         })
     }
 
@@ -293,7 +283,7 @@ impl SqlWriter {
         workspace: &mut Workspace,
         sql: &str,
         parameters: &[Parameter],
-    ) -> Result<(Arc<Statement>, ParsePermit)> {
+    ) -> Result<(Arc<ParsedWrite>, ParsePermit)> {
         let resources = workspace.resources();
         let permit = resources.engine.admit_with(workspace.role(), sql, parameters).await?;
         Ok((self.cache.statement(sql, &resources.host.cores).await?, permit))
@@ -312,6 +302,53 @@ fn may_be_blind(statement: &Statement) -> bool {
     matches!(statement, Statement::Insert(insert) if insert.returning.is_none()) && may_share_snapshot(statement)
 }
 
+fn places_of(catalog: &Catalog, statement: &Statement, bindings: &Bindings) -> Result<ParameterPlaces> {
+    let (with, statement) = split_with(statement);
+    let (mut places, mut change) = (ParameterPlaces::default(), None);
+    match statement {
+        Statement::Merge(merge) => places = MergeRequest::read(catalog, merge, with, bindings)?.places()?,
+        Statement::Query(query) if ddl::query_in(statement).is_none() => places = SequenceCalls::read(query)?.places(),
+        Statement::Insert(insert) => places = insert::places(catalog, insert, with, bindings)?,
+        Statement::Update(_) | Statement::Delete(_) => {
+            change.insert(UpdateRequest::read(catalog, statement, with, bindings)?).add_choice(&mut places)?;
+        }
+        statement => places.clauses.extend(ddl::query_in(statement).map(Into::into)),
+    }
+    if let Some(returning) = Returning::read(catalog, statement, with, bindings)? {
+        places.substitutes.push(returning.substitute(&[])?);
+        places.clauses.push(returning.query.clone().into());
+        places.returning = Some(returning.query);
+    }
+    change.map_or(Ok(()), |change| change.add_values(&mut places))?;
+    Ok(ParameterPlaces { target: returning::target_of(statement).map(|(name, _)| name.clone()), ..places })
+}
+
+/// The one type of each untyped parameter, if the statement names any of them twice.
+async fn parameter_types(
+    workspace: &mut Workspace,
+    sql: &str,
+    parsed: &ParsedWrite,
+    bindings: &Bindings,
+) -> Result<Option<Arc<ParameterTypes>>> {
+    let Bindings { parameters, settings, .. } = bindings;
+    if !parsed.repeats_untyped(parameters) {
+        return Ok(None);
+    }
+    let catalog = workspace.fresh_catalog().await?;
+    if let Some(types) = workspace.resources().engine.kept_parameter_types(sql, parameters, settings, &catalog) {
+        return Ok(Some(types));
+    }
+    let statement = &parsed.statement;
+    let finding =
+        async { places_of(&catalog, statement, bindings)?.first_types(workspace, sql, statement, bindings).await };
+    Box::pin(finding).await.map(Some)
+}
+
+fn with_types(mut bindings: Bindings, types: Option<&ParameterTypes>) -> Bindings {
+    types.into_iter().for_each(|types| types.give_to(&mut bindings.parameters));
+    bindings
+}
+
 fn perform<'a>(
     workspace: &'a mut Workspace,
     statement: &'a Statement,
@@ -323,11 +360,6 @@ fn perform<'a>(
             bindings.settings.search_path.find(&catalog, workspace.role(), written).ok()?
         })?;
         let (with, statement) = split_with(statement);
-        let typed = match statement {
-            Statement::Update(_) => request::with_fractions(workspace, &catalog, statement, with, bindings).await?,
-            _ => None,
-        };
-        let bindings = typed.as_ref().unwrap_or(bindings);
         let sharing = shared_with::may_read_again(with, statement)
             .then(|| Bindings { statement: Arc::new(StatementValues::with_common_tables()), ..bindings.clone() });
         let bindings = sharing.as_ref().unwrap_or(bindings);

@@ -1,102 +1,118 @@
-//! Finding where a statement's parameters stand, which gives them their types.
+//! Finding where a write's parameters stand, which gives them their types.
 //!
-//! A driver converts each value to that type, and some cut off a fraction or a time of day without a word. So in
-//! `UPDATE t SET day = $1 WHERE at < $1`, the parameter must be a timestamp, as it is in PostgreSQL, which reads `WHERE` first.
+//! A parameter has one type in the whole statement, though that runs several queries. So the engine is shown all its clauses at once,
+//! in the order in which PostgreSQL reads them. In `UPDATE t SET day = $1 WHERE at < $1`, the parameter is a timestamp.
+//!
+//! | statement | order |
+//! |---|---|
+//! | `UPDATE`, `DELETE` | `FROM`, `WHERE`, `RETURNING`, `SET` |
+//! | `INSERT` | each row or the query, the `SET` and the `WHERE` of `DO UPDATE`, `RETURNING` |
+//! | `MERGE` | `USING`, `ON`, and then the condition and the values of each `WHEN` |
 
-use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, Expr};
-use itertools::Itertools;
+use datafusion::sql::sqlparser::ast::{self, Expr, Statement};
 use silt_core::error::SqlState;
-use silt_core::{Column, ColumnType, Error, Result};
-use silt_sql::types::PgType;
-use silt_sql::walk::Tree;
+use silt_core::{Column, Error, Result};
+use silt_query::{ParameterTypes, Query, ResultColumn, StatementClause};
+use silt_sql::types::{Parameter, PgType};
 use silt_txn::overlay::Substitute;
+use silt_txn::table_write::KeySelection;
 use silt_txn::values::literal::{self, Bindings};
+use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
 
-/// Where a statement's parameters stand: straight in a column, or somewhere in a query that it would run.
+/// Where a statement's parameters stand.
 #[derive(Default)]
 pub(super) struct ParameterPlaces {
-    pub parameters: Vec<(usize, PgType)>,
-    /// The first of these computes the new values.
-    pub queries: Vec<ast::Query>,
-    /// What PostgreSQL reads before the new values of an `UPDATE` or a `MERGE`, in order: the choice of rows, then `RETURNING`.
-    pub earlier: Vec<ast::Query>,
-    /// Whether each parameter is first named straight in a column, or in something that is computed.
-    pub is_first_plain: HashMap<usize, bool>,
+    /// In the order of reading.
+    pub clauses: Vec<StatementClause>,
     pub substitutes: Vec<Substitute>,
+    /// The table that it changes, as it names that.
+    pub target: Option<ast::ObjectName>,
+    pub returning: Option<ast::Query>,
+    /// Those of its result, if they are known without a plan.
+    pub columns: Option<Vec<ResultColumn>>,
 }
 
 impl ParameterPlaces {
-    /// Notes the value of a column, and says whether it is just a parameter.
-    pub fn take(&mut self, expr: &Expr, column: &Column) -> bool {
-        let Some(index) = literal::as_parameter(expr) else {
-            self.note_computed(expr);
-            return false;
-        };
-        self.parameters.push((index, column.ty.into()));
-        self.is_first_plain.entry(index).or_insert(true);
-        true
+    /// Adds a list of values for columns. `select` makes a query of them.
+    pub fn add_values<'a>(
+        &mut self,
+        values: impl IntoIterator<Item = (&'a Expr, &'a Column)>,
+        select: impl FnOnce(Vec<Expr>) -> Result<ast::Query>,
+    ) -> Result<()> {
+        let values = values.into_iter().filter(|(value, _)| !syntax::is_default_keyword(value));
+        let (values, stored_as): (Vec<_>, _) = values.map(|(it, column)| (it.clone(), PgType::from(column.ty))).unzip();
+        if !values.is_empty() {
+            self.clauses.push(StatementClause { query: select(values)?, stored_as });
+        }
+        Ok(())
     }
 
-    pub fn note_computed(&mut self, tree: &impl Tree) {
-        for index in literal::parameters_in(tree) {
-            self.is_first_plain.entry(index).or_insert(false);
-        }
+    /// The one type of each parameter that the client has given none. `sql` is the statement's text.
+    pub async fn first_types(
+        &self,
+        workspace: &mut Workspace,
+        sql: &str,
+        statement: &Statement,
+        bindings: &Bindings,
+    ) -> Result<Arc<ParameterTypes>> {
+        let mut scope = workspace.scope_without_noting(statement, &KeySelection::Only([].into())).await?;
+        scope.substitutes.extend_from_slice(&self.substitutes);
+        let whole = Query { sql: sql.into(), ..bindings.query(syntax::select(Vec::new(), Vec::new(), None), &scope) };
+        let clauses = self.clauses.iter().filter(|clause| !literal::parameters_in(&clause.query).is_empty());
+        workspace.resources().engine.parameter_types(whole, self.target.clone(), clauses.cloned().collect()).await
     }
 
-    /// Each parameter has the type of its column or its first query, unless the place that PostgreSQL reads first keeps more of it,
-    /// or is a time without a zone.
-    pub async fn types(self, workspace: &mut Workspace, bindings: &Bindings) -> Result<Vec<Option<PgType>>> {
-        let (mut places, mut read_first) = (self.parameters, HashMap::new());
-        for (number, query) in self.queries.into_iter().enumerate() {
-            let inferred = infer(workspace, query, &self.substitutes, bindings).await?;
-            if number == 0 {
-                let is_computed = |(index, _): &(usize, PgType)| self.is_first_plain.get(index) == Some(&false);
-                read_first.extend(inferred.iter().copied().filter(is_computed));
-            }
-            places.extend(inferred);
-        }
-        let repeated: HashSet<_> = places.iter().map(|&(index, _)| index).duplicates().collect();
-        let is_repeated = |index: &usize| self.is_first_plain.contains_key(index) && repeated.contains(index);
-        for query in self.earlier.into_iter().rev().filter(|it| literal::parameters_in(it).iter().any(is_repeated)) {
-            // It may not be possible to type it without the new values.
-            read_first.extend(infer(workspace, query, &self.substitutes, bindings).await.unwrap_or_default());
-        }
-        let mut types = Vec::new();
-        for (index, ty) in places {
+    /// The types of all the parameters, and the columns of the result. One that `known` has no type for is a string or has one
+    /// place, and is described by its column, or else by its first clause.
+    pub async fn describe(
+        self,
+        workspace: &mut Workspace,
+        known: Vec<Parameter>,
+        bindings: &Bindings,
+    ) -> Result<(Vec<Option<PgType>>, Option<Vec<ResultColumn>>)> {
+        let mut types = Vec::from_iter(known.iter().map(|parameter| parameter.ty));
+        let mut note = |index: usize, ty| {
             types.resize(types.len().max(index + 1), None);
-            let wins = |first: &&PgType| {
-                // A driver that is asked for an instant reads a time without a zone in its own zone.
-                let is_local =
-                    first.as_column() == Some(ColumnType::Timestamp) && ty.as_column() == Some(ColumnType::TimestampTz);
-                is_local || (first.is_array == ty.is_array && first.keeps_more_than(ty))
-            };
-            types[index].get_or_insert(*read_first.get(&index).filter(wins).unwrap_or(&ty));
+            types[index].get_or_insert(ty);
+        };
+        let mut queries = Vec::new();
+        for StatementClause { mut query, stored_as } in self.clauses {
+            for (value, ty) in items_of(&mut query).zip(stored_as) {
+                if let Some(index) = literal::as_parameter(value) {
+                    note(index, ty);
+                    *value = Expr::value(ast::Value::Null);
+                }
+            }
+            queries.extend(Some(query).filter(|it| Some(it) != self.returning.as_ref()));
         }
-        Ok(types)
+        queries.retain(|query| !literal::parameters_in(query).is_empty());
+        let mut columns = None;
+        for query in queries.into_iter().chain(self.returning.clone()) {
+            let used = literal::parameters_in(&query);
+            let mut scope = workspace.scope_of(&query).await?;
+            scope.substitutes.extend_from_slice(&self.substitutes);
+            let query = Query { parameters: known.clone(), ..bindings.query(query, &scope) };
+            let described = workspace.resources().engine.describe(query).await?;
+            used.into_iter().for_each(|at| described.parameters.get(at).into_iter().for_each(|&ty| note(at, ty)));
+            columns = Some(described.columns);
+        }
+        Ok((types, self.returning.and(columns).or(self.columns)))
     }
+}
+
+/// The items of a plain select list, up to its first wildcard.
+fn items_of(query: &mut ast::Query) -> impl Iterator<Item = &mut Expr> {
+    let items = if let ast::SetExpr::Select(select) = &mut *query.body { &mut select.projection[..] } else { &mut [] };
+    items.iter_mut().map_while(|item| match item {
+        ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    })
 }
 
 pub(super) fn both_text_and_char(index: usize) -> Error {
     let message = format!("${} ends in a space, and may be both a text and a CHAR", index + 1);
     Error::invalid(SqlState::AMBIGUOUS_PARAMETER, message).with_hint("Declare its type, or use two parameters.")
-}
-
-/// Each place of a parameter in the query, with the type that the query gives that parameter.
-async fn infer(
-    workspace: &mut Workspace,
-    query: ast::Query,
-    substitutes: &[Substitute],
-    bindings: &Bindings,
-) -> Result<Vec<(usize, PgType)>> {
-    let used = literal::parameters_in(&query);
-    if used.is_empty() {
-        return Ok(Vec::new());
-    }
-    let mut scope = workspace.scope_of(&query).await?;
-    scope.substitutes.extend_from_slice(substitutes);
-    let inferred = workspace.resources().engine.describe(bindings.query(query, &scope)).await?.parameters;
-    Ok(used.into_iter().filter_map(|index| Some((index, *inferred.get(index)?))).collect())
 }

@@ -10,11 +10,8 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::{Error, Result};
 use silt_query::MAYBE_TARGET;
 use silt_sql::walk::walk_expressions_mut;
-use silt_sql::{Parameter, PgType};
-use silt_txn::values::assign::is_integer;
-use silt_txn::values::literal::{Bindings, as_parameter, parameters_in};
+use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax;
-use silt_txn::workspace::Workspace;
 
 use super::parameters::ParameterPlaces;
 use super::target;
@@ -32,45 +29,7 @@ pub(super) struct UpdateRequest<'a> {
     pub is_given_rows: bool,
 }
 
-/// The bindings with a type for each fraction that has none, is assigned to an integer, and is named elsewhere too. PostgreSQL
-/// may read it there first, as in `SET n = $1 WHERE price <= $1`, and then rounds it. `None` if there is no such value.
-pub(super) async fn with_fractions(
-    workspace: &mut Workspace,
-    catalog: &Catalog,
-    update: &Statement,
-    with: Option<&ast::With>,
-    bindings: &Bindings,
-) -> Result<Option<Bindings>> {
-    let is_fraction = |it: &Parameter| it.ty.is_none() && it.bytes.as_ref().is_some_and(|text| text.contains(&b'.'));
-    if !bindings.parameters.iter().any(is_fraction) {
-        return Ok(None);
-    }
-    let (request, named) = (UpdateRequest::read(catalog, update, with, bindings)?, parameters_in(update));
-    let integers =
-        request.assignments.iter().flatten().filter(|(at, _)| is_integer(request.table.schema.columns[*at].ty));
-    let mut wanted = Vec::from_iter(integers.filter_map(|(_, value)| as_parameter(value)));
-    wanted.retain(|at| {
-        bindings.parameters.get(*at).is_some_and(is_fraction) && named.iter().filter(|it| *it == at).count() > 1
-    });
-    if wanted.is_empty() {
-        return Ok(None);
-    }
-    let types = Box::pin(request.places()?.types(workspace, &bindings.with(Vec::new()))).await?;
-    let mut parameters = bindings.parameters.clone();
-    for at in wanted {
-        // A parameter has no scale, whatever it is compared with.
-        parameters[at].ty = types.get(at).and_then(|ty| PgType::from_oid(ty.as_ref()?.oid()));
-    }
-    Ok(Some(bindings.with(parameters)))
-}
-
 impl<'a> UpdateRequest<'a> {
-    pub fn places(&self) -> Result<ParameterPlaces> {
-        let mut places = ParameterPlaces { earlier: vec![self.query(self.key_fields())?], ..Default::default() };
-        self.add_places(&mut places)?;
-        Ok(places)
-    }
-
     pub fn read(
         catalog: &Catalog,
         statement: &'a Statement,
@@ -127,16 +86,22 @@ impl<'a> UpdateRequest<'a> {
         })
     }
 
-    pub fn add_places(&self, places: &mut ParameterPlaces) -> Result<()> {
-        let mut outputs = self.key_fields();
-        for &(index, expr) in self.assignments.iter().flatten() {
-            if !places.take(expr, &self.table.schema.columns[index]) && !syntax::is_default_keyword(expr) {
-                outputs.push(expr.clone());
-            }
-        }
-        places.queries.push(self.query(outputs)?);
+    /// Adds its `FROM` and its `WHERE`.
+    pub fn add_choice(&self, places: &mut ParameterPlaces) -> Result<()> {
+        places.clauses.push(self.query(self.key_fields())?.into());
         places.substitutes.push(target::no_rows(&self.table)?);
         Ok(())
+    }
+
+    /// Adds its `SET`.
+    pub fn add_values(&self, places: &mut ParameterPlaces) -> Result<()> {
+        let values =
+            self.assignments.iter().flatten().map(|&(index, value)| (value, &self.table.schema.columns[index]));
+        places.add_values(values, |values| {
+            let mut query = self.query(values)?;
+            syntax::select_of(&mut query).selection = None;
+            Ok(query)
+        })
     }
 
     pub fn key_fields(&self) -> Vec<Expr> {

@@ -221,16 +221,17 @@ fn other_tables(statement: &Statement) -> &[TableWithJoins] {
     }
 }
 
-fn target_of(statement: &Statement) -> Option<(&ast::ObjectName, Option<&ast::Ident>)> {
+pub(super) fn target_of(statement: &Statement) -> Option<(&ast::ObjectName, Option<&ast::Ident>)> {
     let target = match statement {
         Statement::Insert(ast::Insert { table: TableObject::TableName(name), table_alias, .. }) => {
             return Some((name, table_alias.as_ref().map(|alias| &alias.alias)));
         }
-        Statement::Update(update) => &update.table,
-        Statement::Delete(ast::Delete { from: FromTable::WithFromKeyword(from), .. }) => from.first()?,
+        Statement::Merge(merge) => &merge.table,
+        Statement::Update(update) => &update.table.relation,
+        Statement::Delete(ast::Delete { from: FromTable::WithFromKeyword(from), .. }) => &from.first()?.relation,
         _ => return None,
     };
-    let TableFactor::Table { name, alias, .. } = &target.relation else { return None };
+    let TableFactor::Table { name, alias, .. } = target else { return None };
     Some((name, alias.as_ref().map(|alias| &alias.name)))
 }
 

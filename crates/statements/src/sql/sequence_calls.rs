@@ -15,14 +15,15 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result, Value};
 use silt_query::ResultColumn;
 use silt_txn::buffer;
-use silt_txn::values::literal::{self, Bindings};
+use silt_txn::values::literal::Bindings;
 use silt_txn::values::{assign, syntax};
 use silt_txn::workspace::Workspace;
 
 use super::parameters::ParameterPlaces;
 use super::{Done, Returned};
-use crate::ddl::identity;
+use crate::ddl::counters::SettableCounter;
 use crate::ddl::sequence::{arguments_of, named_by};
+use silt_query::StatementClause;
 
 /// The types of the arguments: the sequence's name, the value to set, and whether that value counts as used.
 const ARGUMENT_TYPES: [ColumnType; 3] = [ColumnType::Text, ColumnType::BigInt, ColumnType::Boolean];
@@ -81,9 +82,9 @@ impl SequenceCalls {
     }
 
     pub fn places(&self) -> ParameterPlaces {
-        let arguments = self.calls.iter().flat_map(|(_, arguments)| arguments.iter().zip(ARGUMENT_TYPES));
-        let parameters = arguments.filter_map(|(expr, ty)| Some((literal::as_parameter(expr)?, ty.into()))).collect();
-        ParameterPlaces { parameters, queries: vec![self.query.clone()], ..Default::default() }
+        let types = self.calls.iter().flat_map(|(_, arguments)| ARGUMENT_TYPES.into_iter().take(arguments.len()));
+        let clause = StatementClause { query: self.query.clone(), stored_as: types.map(Into::into).collect() };
+        ParameterPlaces { clauses: vec![clause], columns: Some(self.columns.clone()), ..Default::default() }
     }
 
     pub async fn run(self, workspace: &mut Workspace, bindings: &Bindings) -> Result<Done> {
@@ -132,11 +133,11 @@ async fn call(
     }
     let [Value::Bytes(name), rest @ ..] = arguments else { return Ok(None) };
     let catalog = workspace.fresh_catalog().await?;
-    let (table, column, sequence) = named_by(&catalog, &String::from_utf8_lossy(name), bindings)?.in_use()?;
+    let (table, column, pointer) = named_by(&catalog, &String::from_utf8_lossy(name), bindings)?.in_use()?;
     let name = table.sequence_name(column);
     match *rest {
         [] if function == SequenceFunction::Current => {
-            session.of(&name, sequence).map(Some).ok_or_else(|| undefined(&format!("currval of sequence \"{name}\"")))
+            session.of(pointer.id).map(Some).ok_or_else(|| undefined(&format!("currval of sequence \"{name}\"")))
         }
         [] => {
             workspace.authorize(table, Privileges::INSERT).await?;
@@ -144,17 +145,11 @@ async fn call(
             value.map(Some).map_err(|error| error.context(format_args!("{}.{}", table.name, column.name)))
         }
         [Value::Int(value)] | [Value::Int(value), Value::Int(_)] => {
-            identity::check_within(table, column, value)?;
             let is_used = rest.get(1) != Some(&Value::Int(0));
-            let skipped = if is_used { sequence.increment } else { 0 };
-            workspace
-                .push_ddl(identity::renumber(workspace, table, column, i128::from(value) + i128::from(skipped)))
-                .await?;
-            let catalog = workspace.catalog().await?;
-            let renumbered = catalog.tables.get(&table.id).and_then(|table| table.schema.column(column.id)?.sequence());
-            let current = if is_used { Some(value) } else { session.of(&name, sequence) };
-            if let Some((renumbered, current)) = renumbered.zip(current) {
-                session.set(name, renumbered, current);
+            let ddl = SettableCounter::of(workspace, &catalog, table, column)?.set(workspace, value, is_used)?;
+            workspace.push_ddl(ddl).await?;
+            if is_used {
+                session.set(pointer.id, value);
             }
             Ok(Some(value))
         }

@@ -76,8 +76,27 @@ pub(super) async fn update(
     Ok(Done::counted(if request.assignments.is_some() { "UPDATE" } else { "DELETE" }, count))
 }
 
+/// Runs a `DELETE` for no more than `limit` of its rows, whichever it finds first.
+pub(super) async fn delete_at_most(
+    workspace: &mut Workspace,
+    statement: &Statement,
+    limit: ast::Expr,
+    bindings: &Bindings,
+) -> Result<u64> {
+    let request = UpdateRequest::read(&*workspace.catalog().await?, statement, None, bindings)?;
+    workspace.authorize(&request.table, Privileges::DELETE).await?;
+    let mut update = prepare(workspace, &request, bindings).await?;
+    update.query.limit_clause =
+        Some(ast::LimitClause::LimitOffset { limit: Some(limit), offset: None, limit_by: Vec::new() });
+    run(workspace, Arc::new(update)).await
+}
+
 async fn update_by_query(workspace: &mut Workspace, request: &UpdateRequest<'_>, bindings: &Bindings) -> Result<u64> {
     let update = Arc::new(prepare(workspace, request, bindings).await?);
+    run(workspace, update).await
+}
+
+async fn run(workspace: &mut Workspace, update: Arc<PreparedUpdate>) -> Result<u64> {
     let repair = match (workspace.is_lone(), update.moves_keys) {
         (false, _) => ConflictRepair::Verify,
         (true, false) => {

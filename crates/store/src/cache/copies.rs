@@ -1,6 +1,6 @@
-//! Copies of whole objects on a node's local disk, for small reads that should not wait for the store.
+//! Copies of whole objects on a node's local disk or in its memory, for small reads that should not wait for the store.
 //!
-//! The caller says which objects to keep, and nothing is evicted behind its back. A copy has no checksum of its own,
+//! The caller says which objects to keep and where, and nothing is evicted behind its back. A copy has no checksum of its own,
 //! because every piece of a file has one: a reader that finds a piece damaged asks the store instead.
 //!
 //! Nothing here can fail a read or hold up the node. A copy that cannot be read is a miss, and the disk is called on
@@ -19,17 +19,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, TryStreamExt, stream};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use silt_core::{Error, Extent, ObjectName, Result};
 use silt_host::disk::{self, DiskFile, spare_bytes};
+use silt_host::{ByteBudget, Reservation};
 use tokio::sync::Semaphore;
 
 use super::threads::DiskThreads;
 
 /// There are as many threads again for writes, so a read never queues behind one.
 const READ_THREADS: usize = 4;
+const MOVED_PIECE_BYTES: usize = 4 << 20;
 const BACKLOG_PAUSE: Duration = Duration::from_millis(50);
 const REMOVAL_STEP_BYTES: u64 = 16 << 20;
 const REMOVAL_PAUSE: Duration = Duration::from_millis(50);
@@ -38,6 +40,9 @@ pub struct ObjectCopies {
     folder: PathBuf,
     max_bytes: u64,
     copies: Mutex<BTreeMap<ObjectName, Arc<CopyFile>>>,
+    in_memory: Mutex<BTreeMap<ObjectName, Arc<MemoryCopy>>>,
+    /// It also counts the copies that are on their way, and those that are being moved to the disk.
+    memory: ByteBudget,
     next_serial: AtomicU64,
     threads: Arc<DiskThreads>,
     /// One thread, so that files are removed one at a time.
@@ -53,6 +58,11 @@ struct CopyFile {
     remover: Arc<DiskThreads>,
 }
 
+struct MemoryCopy {
+    bytes: Vec<u8>,
+    _room: Reservation,
+}
+
 impl ObjectCopies {
     /// Empties `folder`, and keeps up to `max_bytes` there.
     pub fn open(folder: &Path, max_bytes: u64) -> Result<Self> {
@@ -63,6 +73,8 @@ impl ObjectCopies {
             folder: folder.to_owned(),
             max_bytes,
             copies: Mutex::default(),
+            in_memory: Mutex::default(),
+            memory: ByteBudget::default(),
             next_serial: AtomicU64::new(0),
             threads: Arc::new(DiskThreads::new(2 * READ_THREADS)?),
             remover: Arc::new(DiskThreads::new(1)?),
@@ -86,21 +98,87 @@ impl ObjectCopies {
     }
 
     pub fn contains(&self, name: &ObjectName) -> bool {
+        self.is_in_memory(name) || self.is_on_disk(name)
+    }
+
+    pub fn is_on_disk(&self, name: &ObjectName) -> bool {
         self.copies.lock().contains_key(name)
+    }
+
+    pub fn is_in_memory(&self, name: &ObjectName) -> bool {
+        self.in_memory.lock().contains_key(name)
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory.used_bytes()
     }
 
     pub fn retain(&self, keep: impl Fn(&ObjectName) -> bool) {
         self.copies.lock().retain(|name, _| keep(name));
-        gauge!("silt_cache_copy_bytes").set(self.used_bytes() as f64);
+        self.in_memory.lock().retain(|name, _| keep(name));
+        self.report();
     }
 
-    /// Keeps an object of this size, whose bytes are `pieces`. It can be read once all of them have been written.
+    /// Drops copies from memory until they take no more than this.
+    pub fn shrink_memory(&self, most_bytes: u64) {
+        while self.memory_bytes() > most_bytes && self.in_memory.lock().pop_first().is_some() {}
+        self.report();
+    }
+
+    fn report(&self) {
+        let in_memory: usize = self.in_memory.lock().values().map(|copy| copy.bytes.len()).sum();
+        gauge!("silt_cache_copy_memory_bytes").set(in_memory as f64);
+        gauge!("silt_cache_copy_bytes").set(self.used_bytes() as f64 + in_memory as f64);
+    }
+
+    /// Room in memory for a copy of this size, unless all would then take more than `most_bytes`.
+    pub fn reserve_memory(&self, size_bytes: u64, most_bytes: u64) -> Option<Reservation> {
+        (self.memory_bytes() + size_bytes <= most_bytes).then(|| self.memory.reserve(size_bytes))
+    }
+
+    /// Keeps an object in memory, whose size is that of the `room`.
+    pub async fn insert_in_memory(
+        &self,
+        name: ObjectName,
+        room: Reservation,
+        pieces: impl Stream<Item = Result<Bytes>>,
+    ) -> Result<()> {
+        let append = async |mut bytes: Vec<u8>, piece: Bytes| {
+            bytes.extend_from_slice(&piece);
+            Ok(bytes)
+        };
+        let bytes = pieces.try_fold(Vec::with_capacity(room.bytes() as usize), append).await?;
+        assert_eq!(bytes.len() as u64, room.bytes(), "the pieces are the whole object");
+        counter!("silt_cache_copied_bytes_total").increment(room.bytes());
+        self.in_memory.lock().insert(name, Arc::new(MemoryCopy { bytes, _room: room }));
+        self.report();
+        Ok(())
+    }
+
+    /// The copy can be read throughout.
+    pub async fn move_to_disk(&self, name: ObjectName) -> Result<()> {
+        let Some(copy) = self.in_memory.lock().get(&name).cloned() else { return Ok(()) };
+        let pieces = copy.bytes.chunks(MOVED_PIECE_BYTES).map(Bytes::copy_from_slice).map(Ok);
+        self.write(name.clone(), copy.bytes.len() as u64, stream::iter(pieces)).await?;
+        self.in_memory.lock().remove(&name);
+        self.report();
+        Ok(())
+    }
+
+    /// Keeps an object of this size on the disk, whose bytes are `pieces`. It can be read once all of them have been written.
     pub async fn insert(
         &self,
         name: ObjectName,
         size_bytes: u64,
         pieces: impl Stream<Item = Result<Bytes>>,
     ) -> Result<()> {
+        self.write(name, size_bytes, pieces).await?;
+        counter!("silt_cache_copied_bytes_total").increment(size_bytes);
+        self.report();
+        Ok(())
+    }
+
+    async fn write(&self, name: ObjectName, size_bytes: u64, pieces: impl Stream<Item = Result<Bytes>>) -> Result<()> {
         let path = self.folder.join(self.next_serial.fetch_add(1, Ordering::Relaxed).to_string());
         let copy = Arc::new(CopyFile { path, size_bytes, remover: self.remover.clone() });
         let append = |offset: u64, piece: Bytes| {
@@ -109,19 +187,26 @@ impl ObjectCopies {
                 while disk::is_behind() {
                     tokio::time::sleep(BACKLOG_PAUSE).await;
                 }
+                counter!("silt_cache_copy_written_bytes_total").increment(piece.len() as u64);
                 let write = move || copy.write_at(offset, &piece).map(|()| offset + piece.len() as u64);
                 self.call_disk(&self.writes, write).await
             }
         };
         assert_eq!(pieces.try_fold(0, append).await?, size_bytes, "the pieces are the whole object");
         self.copies.lock().insert(name, copy);
-        counter!("silt_cache_copied_bytes_total").increment(size_bytes);
-        gauge!("silt_cache_copy_bytes").increment(size_bytes as f64);
         Ok(())
     }
 
     /// The bytes of each extent, or `None` unless all of them are here. It waits for as long as the disk does.
     pub async fn read(&self, extents: &[Extent]) -> Option<Vec<Bytes>> {
+        // A piece is copied out, or whoever kept it would keep the whole object.
+        let from_memory = |extent: &Extent| {
+            let copy = self.in_memory.lock().get(&extent.object)?.clone();
+            copy.bytes.get(extent.bytes.start as usize..extent.bytes.end as usize).map(Bytes::copy_from_slice)
+        };
+        if let Some(pieces) = extents.iter().map(from_memory).collect() {
+            return Some(pieces);
+        }
         let find = |extent: &Extent| {
             let copy = self.copies.lock().get(&extent.object)?.clone();
             let length = extent.bytes.end.checked_sub(extent.bytes.start)?;
@@ -193,8 +278,6 @@ fn shrink_slowly(path: &Path) -> std::io::Result<()> {
 mod tests {
     use std::ops::Range;
 
-    use futures::stream;
-
     use super::*;
 
     fn extent(object: &str, bytes: Range<u64>) -> Extent {
@@ -219,5 +302,25 @@ mod tests {
             }
         };
         tokio::time::timeout(Duration::from_secs(60), emptied).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_copy_in_memory_writes_nothing_until_it_is_moved_and_then_frees_its_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let copies = ObjectCopies::open(folder.path(), 100).unwrap();
+        copies.capacity_bytes().await;
+        for name in ["a", "b"] {
+            let pieces = stream::iter([Ok("abc".into()), Ok("de".into())]);
+            copies.insert_in_memory(name.into(), copies.reserve_memory(5, 12).unwrap(), pieces).await.unwrap();
+        }
+        assert!(copies.reserve_memory(5, 12).is_none() && fs::read_dir(folder.path()).unwrap().count() == 0);
+        assert_eq!(copies.read(&[extent("a", 2..5)]).await.unwrap(), ["cde"]);
+        assert_eq!(copies.read(&[extent("a", 2..6)]).await, None);
+
+        copies.move_to_disk("a".into()).await.unwrap();
+        assert_eq!(copies.memory_bytes(), 5);
+        copies.shrink_memory(4);
+        assert_eq!(copies.read(&[extent("a", 2..5)]).await.unwrap(), ["cde"]);
+        assert_eq!((copies.memory_bytes(), copies.contains(&"b".into())), (0, false));
     }
 }

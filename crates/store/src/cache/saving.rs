@@ -1,35 +1,30 @@
 //! Copies the lasting values that are in memory to the disk, so that the next process starts warm even after a crash.
 //!
-//! It keeps no queue. Each pass compares memory with the disk, so it also makes up for failed writes, and for copies that
-//! have been overwritten. An idle cache makes no passes.
+//! It keeps no queue. Each pass compares the [groups](super::groups) that have changed with the disk, so it also makes up for
+//! failed writes, and for copies that have been overwritten.
 //!
-//! Folds replace most files within a minute or two, and the disk may be the log's too. So after a first burst it writes
-//! slowly, and begins with the values that have waited longest, which are the likeliest to stay.
+//! Folds replace most files within minutes, and the disk may be the log's too. So it begins with the oldest groups, which
+//! are the likeliest to stay, and after a first burst it writes slowly. Young groups have an allowance that is smaller still.
 #![allow(
     clippy::disallowed_methods,
     clippy::disallowed_types,
     reason = "this is the real disk; a simulation caches in memory"
 )]
 
-use std::collections::HashMap;
 use std::sync::Weak;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use super::allowance::WriteAllowance;
 use super::directory::WriteCause;
 use super::spill::Spill;
 use super::{CacheKey, Cached, Tiers};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
-/// It rests at least this many times as long as it took to list what is missing.
-const REST_PER_LISTING: u32 = 100;
 /// After a quiet spell, this much may be written at the faster rate.
-const BURST_BYTES: f64 = 400e6;
-const BURST_BYTES_PER_SECOND: f64 = 64e6;
-const STEADY_BYTES_PER_SECOND: f64 = 6e6;
-/// A large tier has a higher steady rate, which would fill it in this time.
-const FILLING_TIME: Duration = Duration::from_secs(1800);
+const BURST_BYTES: u64 = 400_000_000;
+const BURST_BYTES_PER_SECOND: u64 = 64_000_000;
 /// Copies fill no more of the disk than this, or most segments would be reclaimed with their copies still wanted.
 const MOST_OF_DISK: f64 = 0.75;
 
@@ -38,68 +33,73 @@ pub(super) fn lasting_room_bytes<K: CacheKey, V: Cached>(disk: &Spill<K, V>) -> 
 }
 
 /// Its thread ends with the cache.
-pub(super) fn start<K: CacheKey, V: Cached>(tiers: Weak<Tiers<K, V>>) -> std::io::Result<()> {
+pub(super) fn start<K: CacheKey, V: Cached>(tiers: Weak<Tiers<K, V>>, steady_rate: u64) -> std::io::Result<()> {
     let run = move || {
-        let mut saver = Saver { allowed_bytes: BURST_BYTES, last_pass: Instant::now(), missing_since: HashMap::new() };
-        let mut rest = PASS_INTERVAL;
+        let allowance = &WriteAllowance::new(BURST_BYTES, steady_rate);
         loop {
-            sleep(rest);
+            sleep(PASS_INTERVAL);
             let Some(tiers) = tiers.upgrade() else { return };
-            if let Some(disk) = tiers.disk.as_ref().filter(|_| tiers.may_have_unsaved.swap(false, Relaxed)) {
-                rest = PASS_INTERVAL.max(saver.pass(&tiers, disk) * REST_PER_LISTING);
+            let disk = tiers.disk.as_deref().expect("only a cache with a disk is saved");
+            let room_bytes = lasting_room_bytes(disk).saturating_sub(tiers.set_aside_bytes.load(Relaxed));
+            let room_bytes = room_bytes.saturating_sub(tiers.groups.saved_bytes());
+            SavingPass {
+                tiers: &tiers,
+                disk,
+                allowance,
+                rate: BURST_BYTES_PER_SECOND.max(2 * steady_rate),
+                room_bytes,
             }
+            .run();
         }
     };
     std::thread::Builder::new().name("disk-cache".into()).spawn(run).map(drop)
 }
 
-struct Saver<K> {
-    allowed_bytes: f64,
-    last_pass: Instant,
-    missing_since: HashMap<K, Instant>,
+struct SavingPass<'a, K: CacheKey, V: Cached> {
+    tiers: &'a Tiers<K, V>,
+    disk: &'a Spill<K, V>,
+    allowance: &'a WriteAllowance,
+    /// In bytes a second.
+    rate: u64,
+    /// How much more of the disk copies may take.
+    room_bytes: u64,
 }
 
-impl<K: CacheKey> Saver<K> {
-    /// Returns how long the listing took.
-    fn pass<V: Cached>(&mut self, tiers: &Tiers<K, V>, disk: &Spill<K, V>) -> Duration {
-        let (began, capacity_bytes) = (Instant::now(), disk.capacity_bytes() as f64);
-        let steady_rate = STEADY_BYTES_PER_SECOND.max(capacity_bytes / FILLING_TIME.as_secs_f64());
-        self.allowed_bytes = BURST_BYTES.min(self.allowed_bytes + steady_rate * (began - self.last_pass).as_secs_f64());
-        self.last_pass = began;
+impl<K: CacheKey, V: Cached> SavingPass<'_, K, V> {
+    fn run(mut self) {
+        let groups = &self.tiers.groups;
+        let overwritten = self.disk.directory.lock().take_overwritten();
+        overwritten.into_iter().for_each(|range| groups.mark_unsaved(range));
+        let unsaved = groups.unsaved();
+        let young_age = self.disk.young_age;
+        let saved = unsaved.iter().take_while(|(since, group)| self.save(*group, since.elapsed() < young_age)).count();
+        metrics::gauge!("silt_cache_saved_bytes").set(groups.saved_bytes() as f64);
+        metrics::gauge!("silt_cache_unsaved_entries").set(groups.count_keys(&unsaved[saved..]) as f64);
+    }
 
-        let (mut used_bytes, mut missing) = (0, Vec::new());
-        for (key, _) in tiers.memory.iter().filter(|(key, _)| (disk.lasts)(key)) {
-            match disk.room_bytes(&key) {
-                Some(room_bytes) => used_bytes += room_bytes,
-                None => missing.push(self.missing_since.remove_entry(&key).unwrap_or((key, began))),
-            }
+    /// Returns whether it has saved all of the group.
+    fn save(&mut self, group: u64, is_young: bool) -> bool {
+        let (mut saved_bytes, mut is_complete) = (0, true);
+        for key in self.tiers.groups.begin_saving(group).into_iter().filter(self.disk.lasts) {
+            let room_bytes = self.disk.room_bytes(&key).or_else(|| is_complete.then(|| self.write(&key, is_young))?);
+            saved_bytes += room_bytes.unwrap_or(0);
+            is_complete &= room_bytes.is_some();
         }
-        missing.sort_unstable_by_key(|&(_, since)| std::cmp::Reverse(since));
-        let listing = began.elapsed().min(Duration::from_millis(200));
+        self.tiers.groups.end_saving(group, saved_bytes, is_complete);
+        is_complete
+    }
 
-        let mut written_bytes = 0;
-        while let Some((key, _)) = missing.last()
-            && used_bytes + written_bytes + tiers.set_aside_bytes.load(Relaxed) <= lasting_room_bytes(disk)
-        {
-            if written_bytes as f64 >= self.allowed_bytes || silt_host::disk::is_behind() {
-                tiers.may_have_unsaved.store(true, Relaxed);
-                break;
-            }
-            if let Some(value) = tiers.memory.peek(key) {
-                let written = disk.write(key, &value, WriteCause::Copied);
-                // A write that succeeds may overwrite other copies.
-                tiers.may_have_unsaved.fetch_or(written != Some(0), Relaxed);
-                let Some(room_bytes) = written else { break };
-                written_bytes += room_bytes;
-            }
-            missing.pop();
-            let due = Duration::from_secs_f64(written_bytes as f64 / BURST_BYTES_PER_SECOND);
-            sleep(due.saturating_sub(began.elapsed()));
+    /// Returns how much of the disk the value took, or `None` if nothing more is to be written just now.
+    fn write(&mut self, key: &K, is_young: bool) -> Option<u64> {
+        let allowances = [self.allowance].into_iter().chain(is_young.then_some(&self.disk.young));
+        if self.room_bytes == 0 || !allowances.clone().all(WriteAllowance::has_any) || silt_host::disk::is_behind() {
+            return None;
         }
-        metrics::gauge!("silt_cache_saved_bytes").set((used_bytes + written_bytes) as f64);
-        metrics::gauge!("silt_cache_unsaved_entries").set(missing.len() as f64);
-        self.allowed_bytes -= written_bytes as f64;
-        self.missing_since = missing.into_iter().collect();
-        listing
+        let Some(value) = self.tiers.memory.peek(key) else { return Some(0) };
+        let room_bytes = self.disk.write(key, &value, WriteCause::Copied)?;
+        allowances.for_each(|allowance| allowance.take(room_bytes));
+        self.room_bytes = self.room_bytes.saturating_sub(room_bytes);
+        sleep(Duration::from_secs_f64(room_bytes as f64 / self.rate as f64));
+        Some(room_bytes)
     }
 }

@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 
-use super::segment::{self, RecordPlace};
+use super::record;
+use super::segment::RecordPlace;
 use super::spill::Spill;
 use super::{Cache, CacheKey, Cached};
 
@@ -55,7 +56,7 @@ impl<K: CacheKey, V: Cached> Spill<K, V> {
     fn scrub_segment(&self, segment: u32, is_wanted: impl Fn(&[u8]) -> bool) -> Result<()> {
         let file = self.segments.open_records(segment)?;
         let (sequence, mut unwanted) = self.directory.lock().records_in(segment);
-        unwanted.retain(|&(_, place)| !segment::read_key(&file, place).is_some_and(|key| is_wanted(&key)));
+        unwanted.retain(|&(_, place)| !record::read_key(&file, place).is_some_and(|key| is_wanted(&key)));
 
         let mut open = self.open.lock();
         let kept = {

@@ -1,12 +1,12 @@
 //! The files of one segment of the disk cache.
 //!
 //! ```text
-//! N.records   checksum, key length, key, value | checksum, key length, key, value | …
+//! N.records   record | record | …
 //! N.list      sequence | key hash, offset, length | key hash, offset, length | …
 //! ```
 //!
 //! Neither is ever synced, and either may be old, torn or another segment's. The list only says where to look. A value is
-//! believed only if its record passes its checksum and has the very key that was asked for.
+//! believed only if its [record](super::record) passes its checksums and has the very key that was asked for.
 #![allow(
     clippy::disallowed_methods,
     clippy::disallowed_types,
@@ -18,11 +18,9 @@ use std::io::{Read, Result};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use bytes::{Buf, BufMut};
+use bytes::Buf;
 use silt_host::disk::{DiskFile, WRITE_BACK_BYTES, check_headroom};
-use xxhash_rust::xxh3::xxh3_64;
 
-const CHECKSUM_BYTES: usize = 8;
 const SEQUENCE_BYTES: u64 = 8;
 const LINE_BYTES: u64 = 16;
 /// A record counts for at least this much of its segment, which bounds the memory of the directory.
@@ -39,33 +37,6 @@ pub(super) struct RecordPlace {
 /// How much of a segment a record of this length takes.
 pub(super) fn room_bytes(length: usize) -> u64 {
     LEAST_ROOM_BYTES.max(length as u64 + LINE_BYTES)
-}
-
-pub(super) fn encode_record(key: &[u8], value_bytes: usize, encode_value: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
-    let mut record = Vec::with_capacity(value_bytes + key.len() + 64);
-    record.put_u64_le(0);
-    record.put_u32_le(key.len() as u32);
-    record.put_slice(key);
-    encode_value(&mut record);
-    let checksum = xxh3_64(&record[CHECKSUM_BYTES..]);
-    record[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
-    record
-}
-
-/// The record's value, if it is intact and has this key.
-pub(super) fn value_of<'a>(mut record: &'a [u8], key: &[u8]) -> Option<&'a [u8]> {
-    let is_intact = record.try_get_u64_le().ok()? == xxh3_64(record);
-    let has_length = record.try_get_u32_le().ok()? as usize == key.len();
-    record.strip_prefix(key).filter(|_| is_intact && has_length)
-}
-
-/// The key that a record claims to have. Its checksum is not checked.
-pub(super) fn read_key(records: &File, place: RecordPlace) -> Option<Vec<u8>> {
-    let start =
-        DiskFile::read_at(records, place.offset.into(), LEAST_ROOM_BYTES.min(place.length.into()) as usize).ok()?;
-    let mut rest = start.get(CHECKSUM_BYTES..)?;
-    let length = rest.try_get_u32_le().ok()?;
-    rest.get(..length as usize).map(<[u8]>::to_vec)
 }
 
 /// A folder of segments. Every call blocks.
@@ -112,9 +83,13 @@ impl SegmentFolder {
     }
 
     /// A file is opened for each read, because there may be thousands.
+    pub fn read_records(&self, segment: u32) -> Result<File> {
+        let [records, _] = self.paths(segment);
+        File::open(records)
+    }
+
     pub fn read_record(&self, place: RecordPlace) -> Result<Vec<u8>> {
-        let [records, _] = self.paths(place.segment);
-        DiskFile::read_at(&File::open(records)?, place.offset.into(), place.length as usize)
+        DiskFile::read_at(&self.read_records(place.segment)?, place.offset.into(), place.length as usize)
     }
 
     pub fn open_records(&self, segment: u32) -> Result<File> {

@@ -16,8 +16,12 @@ use tokio::net::TcpListener;
 
 /// Serves until the test's runtime ends.
 async fn s3(folder: &std::path::Path, model: FaultModel) -> Store {
+    s3_with(AmazonS3Builder::new(), folder, model).await
+}
+
+async fn s3_with(builder: AmazonS3Builder, folder: &std::path::Path, model: FaultModel) -> Store {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let builder = AmazonS3Builder::new()
+    let builder = builder
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
         .with_bucket_name(BUCKET)
         .with_access_key_id(KEY)
@@ -112,6 +116,38 @@ async fn s3_lists_and_deletes_more_than_a_page() {
     assert!(later.iter().map(|it| &it.name).eq(&names[10..]));
     store.delete(&names).await.unwrap();
     assert_eq!(store.list(&"many".into()).await.unwrap(), []);
+}
+
+/// The emulator, like S3, refuses the headers of encryption on any request that does not begin an object.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn s3_with_a_kms_key_keeps_the_contract_and_aborts_a_cancelled_upload() {
+    let folder = tempfile::tempdir().unwrap();
+    let builder = || AmazonS3Builder::new().with_sse_kms_encryption("alias/silt");
+    keeps_the_contract(&s3_with(builder(), folder.path(), FaultModel::none()).await).await;
+
+    let folder = tempfile::tempdir().unwrap();
+    let store =
+        s3_with(builder(), folder.path(), FaultModel { upload_bytes_per_second: 1.0, ..FaultModel::none() }).await;
+    let until_uploads_are = async |count| {
+        while std::fs::read_dir(folder.path().join(".uploads")).unwrap().count() != count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let name = ObjectName::from("large");
+    tokio::select! {
+        outcome = store.put(&name, pattern(9 << 20)) => panic!("{outcome:?}"),
+        () = until_uploads_are(1) => {}
+    }
+    tokio::time::timeout(Duration::from_secs(60), until_uploads_are(0)).await.unwrap();
+}
+
+#[test]
+fn a_directory_bucket_is_refused_for_a_cluster() {
+    for (bucket, is_refused) in [("silt--use1-az4--x-s3", true), ("silt-x-s3", false)] {
+        let builder = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1").with_bucket_name(bucket);
+        let store = Store::s3(builder.with_access_key_id(KEY).with_secret_access_key(KEY), "prefix").unwrap();
+        assert_eq!(store.check_kind().is_err_and(|error| error.message.contains("S3 Express")), is_refused);
+    }
 }
 
 /// A gateway may answer with `303 See Other`, and a page that says that it is down for maintenance.

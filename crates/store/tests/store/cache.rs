@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use silt_core::{Error, Result};
-use silt_store::{Cache, CacheSettings, Cached};
+use silt_store::{Cache, CacheKey, CacheSettings, Cached, StoredValue};
 use tokio::time::sleep;
 
 const VALUE_BYTES: usize = 20_000;
@@ -168,12 +168,82 @@ async fn the_disk_holds_what_memory_cannot_and_damage_is_only_a_miss() {
 }
 
 #[tokio::test]
+async fn a_few_bytes_are_read_in_place_and_damage_makes_the_whole_value_a_miss() {
+    let folder = tempfile::tempdir().unwrap();
+    save_lasting(folder.path()).await;
+    let cache = Reader::open(folder.path(), 64 << 20, 16 << 20).cache;
+    let last_word = |value: &mut StoredValue<'_>| {
+        let mut word = Vec::new();
+        value.copy_to(VALUE_BYTES - 4..VALUE_BYTES, &mut word)?;
+        Some(u32::from_le_bytes(word.try_into().unwrap()))
+    };
+    let keys = Vec::from_iter(LASTING);
+    assert_eq!(cache.read_in_place(&keys, last_word).await, Some(keys.clone()));
+    assert_eq!(cache.read_in_place(&[LASTING.start, LASTING.end], last_word).await, None);
+    assert_eq!(cache.memory_bytes(), 0);
+
+    let file = folder.path().join("0.records");
+    let mut bytes = std::fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(file, bytes).unwrap();
+    assert_eq!(cache.read_in_place(&keys, last_word).await, None);
+    assert_eq!(keys.iter().filter(|key| !cache.contains(key)).count(), 1);
+}
+
+#[tokio::test]
 async fn a_key_that_does_not_last_finds_nothing_that_was_in_the_folder() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cache");
     std::fs::write(&path, "not even a folder").unwrap();
     Reader::open(&path, 0, 16 << 20).fill(0..20).await;
     assert_eq!(Reader::open(&path, 0, 16 << 20).misses(0..20).await, 20);
+}
+
+#[tokio::test]
+async fn a_full_cache_makes_room_for_what_is_wanted_and_frees_what_is_removed_or_lent() {
+    let cache = Cache::<u32, Value>::in_memory(100 * VALUE_BYTES as u64);
+    (0..200).for_each(|key| cache.insert(key, value(key)));
+    (200..240).for_each(|key| cache.insert_wanted(key, value(key)));
+    assert!((200..240).all(|key| cache.is_in_memory(&key)));
+    cache.remove_group(200.group());
+    assert!(!cache.is_in_memory(&200) && cache.is_in_memory(&201));
+    cache.lend_memory(30 * VALUE_BYTES as u64);
+    assert!(cache.memory_bytes() <= 70 * VALUE_BYTES as u64);
+    cache.lend_memory(0);
+    assert_eq!(cache.present_capacity_bytes(), 100 * VALUE_BYTES as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_disk_takes_neither_replaced_forms_nor_endless_evictions_nor_every_offer() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = |name, memory_bytes| {
+        let settings = CacheSettings { memory_bytes, disk_bytes: 1 << 20, young_bytes_per_second: 0, ..<_>::default() };
+        Cache::<u32, Value>::open(&folder.path().join(name), settings, |_| false)
+    };
+    let cache = open("roomy", 1 << 20);
+    (0..2).for_each(|_| cache.insert(1, value(1)));
+    cache.remove(&1);
+    assert!(!cache.contains(&1));
+
+    let is_offer_taken = || {
+        cache.offer(2, || Some(value(2)));
+        cache.remove(&2);
+        cache.contains(&2)
+    };
+    cache.insert(2, value(2));
+    assert!(!is_offer_taken());
+    cache.insert(2, value(2));
+    cache.offer(2, || Some(value(2)));
+    tokio::time::advance(Duration::from_secs(60)).await;
+    assert!(is_offer_taken());
+
+    // The disk holds about fifty, and nothing is read back.
+    let cache = open("cramped", 0);
+    (0..200).for_each(|key| cache.insert(key, value(key)));
+    assert!(!(60..200).any(|key| cache.contains(&key)));
+    tokio::time::advance(Duration::from_secs(1)).await;
+    cache.insert(200, value(200));
+    assert!(cache.contains(&200));
 }
 
 /// Leaves the folder as a killed process would that had every lasting value in memory, and evicted none.

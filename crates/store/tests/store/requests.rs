@@ -162,14 +162,12 @@ async fn queries_recover_from_throttling_with_time_alone_and_do_not_pay_for_back
     assert!(is_unhindered(after_throttling(Store::background).await).await);
 }
 
-/// For a minute, many nodes load from one store that allows so many requests a second, while one more node reads for
-/// queries. Returns the fraction of the allowance that was used, and the fraction of the queries' reads that were refused.
-async fn share_a_throttle(nodes: usize, per_second: f64, loader: fn(&Store) -> Store) -> (f64, f64) {
-    let (start, seconds) = (Instant::now(), 60);
-    let bucket = parking_lot::Mutex::new((0.0, start));
+/// A store that allows so many requests a second, and how many it has served.
+async fn throttled(per_second: f64) -> (Arc<Scripted>, Store, Arc<AtomicUsize>) {
+    let bucket = parking_lot::Mutex::new((0.0, Instant::now()));
     let served = Arc::new(AtomicUsize::new(0));
     let counted = served.clone();
-    let (scripted, queries) = Scripted::start(move |_, _| {
+    let (scripted, store) = Scripted::start(move |_, _| {
         let (tokens, as_of) = &mut *bucket.lock();
         *tokens = (per_second / 4.0).min(*tokens + as_of.elapsed().as_secs_f64() * per_second);
         *as_of = Instant::now();
@@ -181,6 +179,14 @@ async fn share_a_throttle(nodes: usize, per_second: f64, loader: fn(&Store) -> S
         Fate::Takes(USUAL)
     })
     .await;
+    (scripted, store, served)
+}
+
+/// For a minute, many nodes load from one store that allows so many requests a second, while one more node reads for
+/// queries. Returns the fraction of the allowance that was used, and the fraction of the queries' reads that were refused.
+async fn share_a_throttle(nodes: usize, per_second: f64, loader: impl Fn(&Store) -> Store) -> (f64, f64) {
+    let (start, seconds) = (Instant::now(), 60);
+    let (scripted, queries, served) = throttled(per_second).await;
     let loaders =
         Vec::from_iter((0..nodes).map(|seed| loader(&Store::new(scripted.clone(), Random::seeded(seed as u64)))));
     let load = async |store: &Store| loop {
@@ -206,10 +212,32 @@ async fn share_a_throttle(nodes: usize, per_second: f64, loader: fn(&Store) -> S
 async fn paced_loaders_use_the_stores_rate_and_leave_room_for_queries() {
     for (nodes, per_second) in [(40, 160.0), (40, 1100.0)] {
         let unpaced = share_a_throttle(nodes, per_second, Store::background).await;
-        let (used, refused) = share_a_throttle(nodes, per_second, Store::paced).await;
+        let (used, refused) = share_a_throttle(nodes, per_second, |store| store.paced(nodes)).await;
         println!("{nodes} nodes at {per_second}: unpaced {unpaced:.2?}, paced ({used:.2}, {refused:.2})");
         assert!(used > 0.8 && refused < 0.15, "{used} used, {refused} refused");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_that_ask_without_end_leave_a_loader_its_share_and_keep_theirs() {
+    let mut shares = Vec::new();
+    for (per_second, is_on_their_node) in [(17.0, false), (17.0, true), (53.0, false), (53.0, true)] {
+        let (scripted, queries, served) = throttled(per_second).await;
+        let node = if is_on_their_node { queries.clone() } else { Store::new(scripted, Random::seeded(2)) };
+        let (loader, loaded) = (node.paced(2), AtomicUsize::new(0));
+        let load = async |_| loop {
+            loaded.fetch_add(loader.get(&x()).await.is_ok().into(), SeqCst);
+        };
+        let query = async |_| loop {
+            queries.get(&x()).await.ok();
+        };
+        let both = futures::future::join(join_all((0..4).map(load)), join_all((0..100).map(query)));
+        tokio::time::timeout(Duration::from_secs(120), both).await.unwrap_err();
+        let share = loaded.into_inner() as f64 / served.load(SeqCst) as f64;
+        println!("{per_second} a second, {is_on_their_node}: {share:.3}");
+        shares.push(share);
+    }
+    assert!(shares.iter().all(|share| (0.15..0.65).contains(share)), "{shares:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -240,6 +268,33 @@ async fn a_refusal_is_not_sent_again_and_is_no_internal_error() {
     let error = store.get(&x()).await.unwrap_err();
     assert!(error.is_retry() && error.message.contains("access is denied"), "{error:?}");
     assert_eq!(scripted.requests.load(SeqCst), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_by_the_key_service_says_so() {
+    for (reply, words) in [
+        ("<Code>AccessDenied</Code><Message>not authorized to perform: kms:Decrypt</Message>", "kms:Decrypt"),
+        ("<Code>KMS.DisabledException</Code><Message>key/1 is disabled.</Message>", "key/1 is disabled"),
+    ] {
+        let (scripted, store) = Scripted::start(move |_, _| Fate::Fails(reply)).await;
+        let error = store.get(&x()).await.unwrap_err();
+        assert!(error.message.contains(words) && scripted.requests.load(SeqCst) == 1, "{error:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_form_of_throttling_shrinks_the_limit_and_a_bare_503_may_be_an_outage() {
+    let (bare, failed) = ("status code: 503 Service Unavailable: ", "status code: 500 Internal Server Error: ");
+    for reply in [bare, "status code: 400 Bad Request: <Code>KMS.ThrottlingException</Code>", failed] {
+        let script = move |number, _| if number == 0 { Fate::Fails(reply) } else { Fate::Takes(USUAL) };
+        let (_, store) = Scripted::start(script).await;
+        timed(&store).await;
+        let slowest = join_all((0..200).map(|_| timed(&store))).await.into_iter().max().unwrap();
+        assert_eq!(slowest >= 2 * USUAL, reply != failed, "{reply}");
+    }
+    let (_, store) = Scripted::start(move |_, _| Fate::Fails(bare)).await;
+    store.get(&x()).await.unwrap_err();
+    assert!(store.problem().is_some());
 }
 
 #[tokio::test(start_paused = true)]

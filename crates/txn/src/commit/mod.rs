@@ -98,8 +98,6 @@ impl OptimisticCommit {
         copied_back::protect(workspace);
         let mut reloaded = 0;
         if workspace.writes().has_ddl() {
-            let catalog = workspace.catalog().await?;
-            workspace.private_sequences().check_lenders(&catalog)?;
             Box::pin(migration::protect(workspace)).await?;
             reloaded = Box::pin(reload::protect(workspace)).await?;
             workspace.note_temporaries(false);
@@ -350,7 +348,7 @@ async fn ops(
         let names = Vec::from_iter(workspace.writes().names.premises());
         ops.extend((!names.is_empty()).then_some(Op::Expect(names)));
     }
-    ops.extend(workspace.private_sequences().ops());
+    ops.extend(workspace.used_counters());
     Ok(ops)
 }
 

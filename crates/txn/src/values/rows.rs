@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use silt_core::catalog::Table;
-use silt_core::change::{Action, Batch, BatchBuilder, Change};
+use silt_core::change::{Action, Batch, BatchBuilder, Change, USUAL_FRAMING_BYTES};
 use silt_core::error::SqlState;
 use silt_core::numeric::SHORT_BYTES;
 use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, KeyHash, RelationName, Result, Value, key, row};
@@ -14,7 +14,7 @@ use silt_sql::types::{TimeZone, input, round_seconds};
 use super::assign::{self, OutputColumn};
 use super::hidden_keys::HiddenKeys;
 use crate::TxnSettings;
-use crate::sequences::BorrowedValues;
+use crate::counters::BorrowedValues;
 use crate::table_write::KeySelection;
 
 /// The pseudo-column of `COPY` that makes a row a delete.
@@ -101,7 +101,7 @@ impl PartialRow {
         self.bytes.len() > self.max_bytes
     }
 
-    #[inline]
+    #[inline(always)]
     fn set(&mut self, column: usize, datum: Datum<'_>) {
         self.values[column] = match datum {
             Datum::Null => RowValue::Scalar(Datum::Null),
@@ -146,15 +146,18 @@ impl RowWriter {
             max_bytes: usize::MAX,
         };
         let mut drawn = Vec::new();
-        for (index, column) in schema.columns.iter().enumerate().filter(|(index, _)| !given.contains(index)) {
+        // They usually come in the table's order.
+        let is_given = |index: usize| given.get(index) == Some(&index) || given.contains(&index);
+        for (index, column) in schema.columns.iter().enumerate().filter(|&(index, _)| !is_given(index)) {
             match &column.default {
                 ColumnDefault::Constant(value) => current.set(index, value.as_datum()),
                 ColumnDefault::Expression(_) => drawn.push((index, Vec::new())),
-                ColumnDefault::Sequence(_) => {}
+                ColumnDefault::OldSequence(_) | ColumnDefault::Counter(_) => {}
             }
         }
-        let is_generated =
-            |&index: &usize| index >= schema.visible_columns().len() || schema.columns[index].sequence().is_some();
+        let is_generated = |&index: &usize| {
+            (index + 1 == count && schema.has_hidden_key()) || schema.columns[index].counter().is_some()
+        };
         let generator = |column| {
             let is_left_out = !given.contains(&column);
             Generator { column, is_left_out, is_wanted: is_left_out, supply: None }
@@ -173,6 +176,8 @@ impl RowWriter {
         });
         current.max_bytes = current.bytes.len() + 2 * settings.max_row_bytes;
         let key = Vec::from_iter(schema.key.iter().filter_map(|&id| schema.index_of(id)));
+        let mut required = Vec::from_iter(0..count);
+        required.retain(|&index| !schema.columns[index].nullable);
         Self {
             table: table.clone(),
             zone: zone.clone(),
@@ -183,7 +188,7 @@ impl RowWriter {
             left_out_identity: (schema.key.iter().chain(&schema.version_column))
                 .filter_map(|&id| schema.index_of(id))
                 .find(|index| !given.contains(index)),
-            required: (0..count).filter(|&index| !schema.columns[index].nullable).collect(),
+            required,
             drawn,
             generators: (0..count).filter(is_generated).map(generator).collect(),
             generated_keys: None,
@@ -206,9 +211,14 @@ impl RowWriter {
     }
 
     /// The datum must be of the column's type.
-    #[inline]
+    #[inline(always)]
     pub fn set(&mut self, column: usize, datum: Datum<'_>) {
         self.current.set(column, datum);
+    }
+
+    /// What the present row has so far.
+    pub fn value(&self, column: usize) -> Datum<'_> {
+        self.current.get(column)
     }
 
     #[inline]
@@ -399,6 +409,13 @@ impl RowWriter {
 
     pub fn last_key(&self) -> &[u8] {
         &self.key_bytes
+    }
+
+    /// Makes room for the rows that so many bytes of input are likely to become, or else the batch would grow by doubling.
+    pub fn expect(&mut self, input_bytes: usize) {
+        if input_bytes > 0 && self.batch.is_empty() {
+            self.batch.reserve(input_bytes.min(self.batch_bytes) + USUAL_FRAMING_BYTES);
+        }
     }
 
     pub fn is_full(&self) -> bool {

@@ -53,6 +53,8 @@ pub fn table(catalog: &Catalog, name: &RelationName) -> Result<Arc<Table>> {
 
 /// A column's index.
 pub fn column(table: &Table, name: &str) -> Result<usize> {
+    let mut unshown = table.schema.unshown_columns().iter().filter(|column| column.name == name);
+    unshown.try_for_each(|column| table.check_not_held(column))?;
     table
         .schema
         .visible_columns()
@@ -81,6 +83,16 @@ pub fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) 
     Ok(indexes)
 }
 
+/// The same for a source, which may also name its table's [hidden columns](silt_core::marks).
+pub fn stored_columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<usize>> {
+    let (columns, mut next) = (&table.schema.columns, 0);
+    let mut find = |name: &str| {
+        let index = (next..columns.len()).chain(0..next).find(|&index| columns[index].name == name);
+        index.inspect(|index| next = index + 1).ok_or_else(|| no_such_column(&table.name, name))
+    };
+    names.into_iter().map(|name| find(name.as_ref())).collect()
+}
+
 /// `SET a = x, (b, c) = (y, z)` as column indexes and expressions.
 pub fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Result<Vec<(usize, &'a Expr)>> {
     let mut pairs = Vec::new();
@@ -98,7 +110,7 @@ pub fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Result<Vec
     for &(index, value) in &assignments {
         require_one_row(value, "SET")?;
         let column = &table.schema.columns[index];
-        if column.sequence().is_some_and(|it| it.kind == SequenceKind::Always) && !is_default_keyword(value) {
+        if column.counter().is_some_and(|it| it.kind == SequenceKind::Always) && !is_default_keyword(value) {
             return Err(generated_always(column));
         }
     }

@@ -23,10 +23,11 @@ impl Workspace {
     /// snapshot would have failed cleanly.
     pub async fn assume_catalog(&mut self) -> bool {
         let log = self.resources.engine.log();
-        if self.view.is_none() && !self.is_repeatable && log.is_busy() {
+        if self.view.is_none() && !self.is_repeatable && log.is_busy() && log.has_counters() {
             let latest = log.latest();
             let lsn = latest.lsn;
             self.assumed = Box::pin(self.move_to(latest)).await.is_ok().then_some(lsn);
+            self.writes.names.are_fixed = self.assumed.is_some();
         }
         self.assumed.is_some()
     }

@@ -4,6 +4,7 @@
 //! write set is rebased on that snapshot first.
 
 mod assumed;
+mod counters;
 mod keys;
 mod privileges;
 mod scopes;
@@ -15,7 +16,7 @@ use futures::future::BoxFuture;
 use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::catalog::{Catalog, SearchPath, Table, TaskClaim, TemporarySchema};
 use silt_core::names::WrittenName;
-use silt_core::{Column, Error, Lsn, RelationName, Result, Sequence, TableId};
+use silt_core::{Error, Lsn, RelationName, Result, TableId};
 use silt_host::Reservation;
 use silt_log::{Ddl, NamingDdl, Premise, ReadSet, ReadSetKind, Snapshot};
 use silt_query::QuerySettings;
@@ -24,11 +25,11 @@ use silt_sql::types::Parameter;
 
 pub use self::assumed::needs_snapshot;
 use crate::catalog_view::CatalogView;
+use crate::counters::{CurrentValues, PrivateRuns};
 use crate::displaced::displaced_by;
 use crate::overlay::Overlay;
 use crate::pipeline::{Arrival, MAX_SHARED_AGE, Pipeline, Upcoming};
 use crate::resources::Resources;
-use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
 use crate::table_write::TableWrite;
 use crate::values::literal::Bindings;
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
@@ -75,7 +76,7 @@ pub struct Workspace {
     lone_start: Option<Savepoint>,
     redo: Option<Arc<dyn Redo>>,
     began_micros: i64,
-    private_sequences: PrivateSequences,
+    private_runs: PrivateRuns,
     /// Absent unless the transaction belongs to a SQL session.
     pub current_values: Option<CurrentValues>,
 }
@@ -120,7 +121,7 @@ impl Workspace {
             overlay_memory: None,
             lone_start: None,
             redo: None,
-            private_sequences: PrivateSequences::default(),
+            private_runs: PrivateRuns::default(),
             current_values: None,
         }
     }
@@ -160,61 +161,6 @@ impl Workspace {
 
     pub fn role(&self) -> RoleId {
         self.role
-    }
-
-    /// A column with this new sequence takes no more values from a lender that the transaction has dropped.
-    pub fn note_renumbering(&self, sequence: &Sequence) {
-        self.private_sequences.note_renumbering(sequence.id);
-    }
-
-    /// Borrows at least one value for a column that has a sequence, and at most `wanted`.
-    pub async fn borrow_values(&mut self, table: &Table, column: &Column, wanted: u64) -> Result<BorrowedValues> {
-        self.refuse_if_assumed()?;
-        if column.sequence().is_some_and(|sequence| sequence.lender.is_some()) {
-            let own = self.catalog().await?;
-            let committed = self.view.as_ref().expect("a refresh leaves a view").snapshot().catalog.clone();
-            // A lender that this transaction has dropped still gives values to others, until the commit.
-            let found = [&own, &committed].into_iter().find_map(|catalog| Some((catalog, catalog.lender_of(column)?)));
-            let is_renumbered = own.owns_sequence(column) && self.private_sequences.has_renumbered(column);
-            if let Some((catalog, (lender, lent))) = found.filter(|_| !is_renumbered) {
-                let may_take = |role| catalog.access.check_named(role, &lender.name, Privileges::INSERT);
-                let owner = own.tables.get(&table.id).map_or(self.role, |it| own.access.relation(&it.name).owner);
-                may_take(owner).or_else(|_| may_take(self.role))?;
-                if committed.lender_of(column).is_none_or(|(_, it)| it.sequence() != lent.sequence()) {
-                    self.private_sequences.note_borrower(table.id, column.id);
-                }
-                // The lender's own sequence may still lie unused, if this transaction has dropped the one that it shares.
-                let shared = committed.lender_of(lent).filter(|_| !self.private_sequences.has_renumbered(lent));
-                let (giver, given) = shared.unwrap_or((lender, lent));
-                let values = self.borrow_own_values(giver, given, wanted).await?;
-                return Ok(self.noted_as(values, lender, lent).within(column.ty));
-            }
-        }
-        let values = self.borrow_own_values(table, column, wanted).await?;
-        Ok(self.noted_as(values, table, column))
-    }
-
-    async fn borrow_own_values(&mut self, table: &Table, column: &Column, wanted: u64) -> Result<BorrowedValues> {
-        let sequence = column.sequence().expect("only a column with a sequence has values to borrow");
-        let has_it =
-            |catalog: &Catalog| catalog.tables.get(&table.id).is_some_and(|it| it.schema.has_sequence(sequence.id));
-        if self.view.as_ref().is_some_and(|view| has_it(view.catalog()) && !has_it(&view.snapshot().catalog)) {
-            Ok(self.private_sequences.borrow(table.id, sequence, wanted))
-        } else {
-            self.resources.sequences.borrow(self.resources.engine.log(), table.id, sequence, wanted).await
-        }
-    }
-
-    /// `currval` of that column's sequence will give the last of them that is used.
-    fn noted_as(&self, values: BorrowedValues, table: &Table, column: &Column) -> BorrowedValues {
-        match &self.current_values {
-            Some(session) => values.noted_in(session.clone(), table.sequence_name(column)),
-            None => values,
-        }
-    }
-
-    pub fn private_sequences(&self) -> &PrivateSequences {
-        &self.private_sequences
     }
 
     pub fn tables_read(&self) -> &BTreeMap<TableId, (Arc<Table>, Lsn)> {
@@ -266,7 +212,7 @@ impl Workspace {
     pub fn start_over(&mut self) {
         self.roll_back_to(self.lone_start.expect("only a lone statement starts over"));
         self.writes.renew_buffer(&self.resources);
-        self.private_sequences = PrivateSequences::default();
+        self.private_runs = PrivateRuns::default();
         self.tables_read.clear();
         self.assumed = None;
     }

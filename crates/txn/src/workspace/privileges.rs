@@ -17,15 +17,23 @@ impl Workspace {
         if let Some(view) = &self.view {
             if needed != Privileges::SELECT {
                 view.catalog().check_not_fed(table.id, self.claim.map(|claim| claim.task))?;
+                if self.claim.is_none() {
+                    table.check_none_held()?;
+                }
             }
-            self.writes.note_schema(table, view.snapshot());
+            // Writes under an assumed catalog are never converted.
+            if self.assumed.is_none() {
+                self.writes.note_schema(table, view.snapshot());
+            }
         }
         if self.role == RoleId::ADMIN {
             return Ok(());
         }
         let catalog = Box::pin(self.fresh_catalog()).await?;
         let dropped = || Error::retry(format!("{} was dropped meanwhile; nothing was written", table.name));
-        catalog.access.check_named(self.role, &catalog.tables.get(&table.id).ok_or_else(dropped)?.name, needed)?;
+        let present = catalog.tables.get(&table.id).ok_or_else(dropped)?;
+        catalog.access.check_named(self.role, &present.name, needed)?;
+        catalog.check_unbound(self.role, present)?;
         let needs = self.needs.entry(table.id).or_default();
         *needs = *needs | needed;
         Ok(())

@@ -1,7 +1,7 @@
 //! Replays the stream to each answer's claim, and demands the same rows.
 //!
 //! The loops are turned inside out. Instead of holding every order and scanning them for one tile after another, a
-//! core takes one source, walks it through the claims of a whole batch of tiles, and adds that source's share to each.
+//! core takes one shard of a source, walks it through the claims of a whole batch of tiles, and adds its share to each.
 //! The rows that it scans stay in its cache, no core waits for another, and memory does not grow with the table.
 
 use std::sync::Mutex;
@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use rayon::prelude::*;
 
 use super::query::{PartialResult, Query};
-use super::replay::{SmallTables, SourceOrders};
+use super::replay::{SHARD_ORDERS, Shard, SmallTables, SourceOrders};
 use super::{Fault, Violation, describe};
 use crate::history::Answer;
 use crate::workload::Workload;
@@ -30,21 +30,21 @@ pub fn check(workload: &Workload, mut answers: &[&Answer], violations: &mut Vec<
         }
         let batch;
         (batch, answers) = answers.split_at(queries.len());
-        let totals = add_up(workload, batch, &queries);
+        let totals = add_up(workload, batch, &queries, SHARD_ORDERS);
         let wrong = batch.par_iter().zip(queries).zip(totals);
         violations.par_extend(wrong.filter_map(|((answer, query), total)| compare(answer, &query.finish(total))));
     }
 }
 
-fn add_up(workload: &Workload, batch: &[&Answer], queries: &[Query]) -> Vec<PartialResult> {
+fn add_up(workload: &Workload, batch: &[&Answer], queries: &[Query], shard_orders: usize) -> Vec<PartialResult> {
     let totals: Vec<Mutex<PartialResult>> = queries.iter().map(|_| Mutex::default()).collect();
-    // A bridge hands sources out in order, and so the busiest first.
-    (0..workload.shape.sources).par_bridge().for_each(|source| {
-        let mut orders = SourceOrders::preloaded(workload, source);
+    // A bridge hands shards out in order, and so the largest first.
+    Shard::all(workload, shard_orders).par_bridge().for_each(|shard| {
+        let mut orders = SourceOrders::preloaded(workload, shard);
         for ((answer, query), total) in batch.iter().zip(queries).zip(&totals) {
-            orders.advance_to(answer.claims[source as usize]);
+            orders.advance_to(answer.claims[orders.source as usize]);
             let share = query.scan(&orders);
-            total.lock().expect("no core panicked").add(share);
+            query.add(&mut total.lock().expect("no core panicked"), share);
         }
     });
     totals.into_iter().map(|total| total.into_inner().expect("no core panicked")).collect()
@@ -60,4 +60,49 @@ fn compare(answer: &Answer, expected: &str) -> Option<Violation> {
     let detail =
         format!("{}: row {} is {} but should be {}", describe(answer), row + 1, show(&answer.rows), show(expected));
     Some(Violation { fault: Fault::WrongRows, detail })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::{Plan, Side, Size};
+    use crate::workload::tiles::{Analysts, Filter, Kind, Window};
+    use crate::workload::{Sequence, TICK};
+
+    #[test]
+    fn every_tile_has_the_same_rows_however_the_sources_are_cut() {
+        let mut plan = Plan::new(Size::Smoke, 5);
+        (plan.shape.tables, plan.shape.players, plan.shape.purges) = (5, 300, true);
+        plan.resize(20_000, 4000.0);
+        let workload = &Workload::new(plan.shape);
+        let (small, mut analysts) = (SmallTables::preloaded(workload), Analysts::new(workload, 0));
+        let tiles = analysts.every_tile();
+        let answer = |(sequence, (kind, window, filter)): (Sequence, _)| Answer {
+            tile: analysts.tile(kind, window, filter, u64::from(sequence / 4) * TICK),
+            claims: vec![sequence / 4; 8],
+            audience: <_>::default(),
+            node: String::new(),
+            due: 0,
+            sent: 0,
+            received: 0,
+            rows: String::new(),
+        };
+        let answers = Vec::from_iter((0..).zip(tiles).map(answer));
+        let rows = |shard_orders| {
+            let queries = Vec::from_iter(answers.iter().map(|answer| Query::new(answer.tile, &small)));
+            let totals = add_up(workload, &Vec::from_iter(&answers), &queries, shard_orders);
+            Vec::from_iter(queries.into_iter().zip(totals).map(|(query, total)| query.finish(total)))
+        };
+        assert_eq!(rows(97), rows(SHARD_ORDERS));
+    }
+
+    #[test]
+    fn a_tile_of_ten_billion_orders_takes_little_of_a_batch() {
+        let mut plan = Plan::new(Size::Quick, 5);
+        plan.shape.tables = 5;
+        plan.scale_for(Some(Side::Model), Some(10_000_000_000));
+        let workload = &Workload::new(plan.shape);
+        let tile = Analysts::new(workload, 0).tile(Kind::Buyers, Window::Day, Filter::Everything, 0);
+        assert!(Query::new(tile, &SmallTables::preloaded(workload)).bytes_needed(workload) < BATCH_BYTES / 30);
+    }
 }

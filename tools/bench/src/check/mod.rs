@@ -11,10 +11,13 @@ mod query;
 mod replay;
 pub mod tables;
 
+use itertools::Itertools;
 use serde::Serialize;
 
 use crate::history::{Answer, History};
 use crate::workload::Workload;
+
+const FEWEST_REPLAYED: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,13 +50,13 @@ pub struct Findings {
     pub violations: Vec<Violation>,
 }
 
-/// Checks every claim, and replays one answer in `one_in`.
+/// Checks every claim, and replays one answer in `one_in`, but at least a hundred.
 pub fn check(workload: &Workload, history: &History, one_in: u32) -> Findings {
     let mut violations = Vec::new();
     let mut ordered = claims::check(workload, history, &mut violations);
-    if one_in > 1 {
-        ordered.retain(|_| rand::random_ratio(1, one_in));
-    }
+    let wanted = ordered.len().div_ceil(one_in as usize).max(FEWEST_REPLAYED).min(ordered.len());
+    let chosen = rand::seq::index::sample(&mut rand::rng(), ordered.len(), wanted);
+    ordered = chosen.into_iter().sorted().map(|index| ordered[index]).collect();
     answers::check(workload, &ordered, &mut violations);
     let rows_compared = history.ending.as_ref().map(|ending| tables::check(workload, history, ending, &mut violations));
     Findings { answers_checked: ordered.len(), rows_compared, violations }

@@ -1,4 +1,4 @@
-//! The sixteen tiles, by hand: what one source adds to each, and the rows that the total makes.
+//! The sixteen tiles, as plain loops: what one shard adds to each, and the rows that the total makes.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,6 +12,8 @@ use crate::workload::{DAY, HOUR, Workload};
 
 const WINTER_CODES: u16 = 100;
 const LISTED_ROWS: usize = 50;
+/// A tile lists this many rows with their players, and then adds them up by player.
+const MOST_PLAYERS_ROWS: usize = if cfg!(test) { 200 } else { 1 << 23 };
 
 /// A tile, with what it needs of the smaller tables at its snapshot.
 pub struct Query {
@@ -45,23 +47,19 @@ pub struct PartialResult {
     groups: Vec<Group>,
     /// A player and a value for each row, where there are too many groups to give every source its own.
     players: Vec<Vec<(u32, u32)>>,
+    /// What the earlier of those came to: each player's cents, or a bit for each of their platforms.
+    by_player: Vec<i64>,
     /// The first rows of a listing, each under what it sorts by.
     listed: Vec<((i64, u64), Vec<u8>)>,
 }
 
 impl PartialResult {
-    pub fn add(&mut self, other: PartialResult) {
-        self.groups.resize(self.groups.len().max(other.groups.len()), Group::default());
-        for (total, group) in self.groups.iter_mut().zip(other.groups) {
-            total.count += group.count;
-            total.first += group.first;
-            total.second += group.second;
-            total.most = total.most.max(group.most);
+    fn add_up_players(&mut self, kind: Kind) {
+        self.by_player.resize(MOST_PLAYERS as usize, 0);
+        for (player, value) in self.players.drain(..).flatten() {
+            let total = &mut self.by_player[player as usize];
+            *total = if kind == Kind::Buyers { *total | 1 << value } else { *total + i64::from(value) };
         }
-        self.players.extend(other.players);
-        self.listed.extend(other.listed);
-        self.listed.sort_unstable();
-        self.listed.truncate(LISTED_ROWS);
     }
 }
 
@@ -91,7 +89,24 @@ impl Query {
             let rows = workload.first_id_since(now) - self.tile.since().map_or(0, |at| workload.first_id_since(at));
             listed = if filter == Filter::Everything { rows } else { rows / 4 };
         }
-        8 * listed + self.labels.len() as u64 + 16_384
+        8 * listed.min(MOST_PLAYERS_ROWS as u64 + u64::from(MOST_PLAYERS)) + self.labels.len() as u64 + 16_384
+    }
+
+    pub fn add(&self, total: &mut PartialResult, share: PartialResult) {
+        total.groups.resize(total.groups.len().max(share.groups.len()), Group::default());
+        for (total, group) in total.groups.iter_mut().zip(share.groups) {
+            total.count += group.count;
+            total.first += group.first;
+            total.second += group.second;
+            total.most = total.most.max(group.most);
+        }
+        total.players.extend(share.players);
+        if total.players.iter().map(Vec::len).sum::<usize>() > MOST_PLAYERS_ROWS {
+            total.add_up_players(self.tile.kind);
+        }
+        total.listed.extend(share.listed);
+        total.listed.sort_unstable();
+        total.listed.truncate(LISTED_ROWS);
     }
 
     pub fn scan(&self, orders: &SourceOrders) -> PartialResult {
@@ -193,7 +208,7 @@ impl Query {
         }
         found.sort_unstable();
         let render = |(rank, id): (i64, u64)| {
-            let index = workload.index_of(id);
+            let index = orders.index_of(id)?;
             let (version, facts) = (orders.version(index)?, &orders.details[index].facts);
             let mut text = Vec::new();
             let row = &mut Row(&mut text);
@@ -235,7 +250,10 @@ impl Query {
     }
 
     /// The rows that the tile must return, given the shares of all the sources.
-    pub fn finish(self, total: PartialResult) -> String {
+    pub fn finish(self, mut total: PartialResult) -> String {
+        if matches!(self.tile.kind, Kind::TopPlayers | Kind::Buyers) {
+            total.add_up_players(self.tile.kind);
+        }
         let mut text = Vec::new();
         let row = &mut Row(&mut text);
         let all = if self.tile.kind == Kind::SmallTable { &self.ready } else { &total.groups };
@@ -291,17 +309,13 @@ impl Query {
                 top(waiting, 20).for_each(|(source, count)| row.number(source).number(count).end());
             }
             Kind::TopPlayers => {
-                let mut spent = vec![0; MOST_PLAYERS as usize];
-                total.players.iter().flatten().for_each(|&(player, cents)| spent[player as usize] += i64::from(cents));
                 // No order is free, so those who spent nothing had none.
-                let spenders = spent.into_iter().enumerate().filter(|&(_, cents)| cents > 0);
+                let spenders = total.by_player.iter().copied().enumerate().filter(|&(_, cents)| cents > 0);
                 top(spenders, 20).for_each(|(player, cents)| row.number(player).number(cents).end());
             }
             Kind::Buyers => {
-                let mut used = vec![0u8; MOST_PLAYERS as usize];
-                total.players.iter().flatten().for_each(|&(player, platform)| used[player as usize] |= 1 << platform);
                 for (platform, name) in text::PLATFORMS.into_iter().enumerate() {
-                    let buyers = used.iter().filter(|&&platforms| platforms >> platform & 1 == 1).count();
+                    let buyers = total.by_player.iter().filter(|&&platforms| platforms >> platform & 1 == 1).count();
                     if buyers > 0 {
                         row.text(name).number(buyers).end();
                     }

@@ -1,7 +1,9 @@
 //! The tables as the stream leaves them: the preload, then each transaction in turn.
 //!
-//! Sources own their keys, so one source's orders can be replayed alone, in a few megabytes. The smaller tables are
+//! Sources own their keys, so a stretch of one source's orders can be replayed alone, whatever the table's size. The smaller tables are
 //! replayed together, because a join reads keys of every source.
+
+use std::ops::Range;
 
 use hashbrown::HashMap;
 use rayon::prelude::*;
@@ -9,6 +11,27 @@ use rayon::prelude::*;
 use crate::workload::orders::{Facts, OrderChange, Purge, Status, Version};
 use crate::workload::small::{FIRST_NUMBERED, Stamp, TableNumber};
 use crate::workload::{BusinessTime, Sequence, Workload};
+
+/// A core replays at most this many of the preload's orders at once, which take 220 MB.
+pub const SHARD_ORDERS: usize = 1 << 22;
+
+/// Some consecutive orders of one source, by their [places](Workload::index_of) among its own.
+#[derive(Clone)]
+pub struct Shard {
+    source: u32,
+    indexes: Range<usize>,
+}
+
+impl Shard {
+    /// Those of the busiest source come first. A source's last also has all the orders that the stream creates.
+    pub fn all(workload: &Workload, orders_each: usize) -> impl Iterator<Item = Shard> + Send {
+        (0..workload.shape.sources).flat_map(move |source| {
+            let count = workload.count_below(source, workload.preloaded_ids().end).div_ceil(orders_each).max(1);
+            let end = move |number| if number + 1 == count { usize::MAX } else { (number + 1) * orders_each };
+            (0..count).map(move |number| Shard { source, indexes: number * orders_each..end(number) })
+        })
+    }
+}
 
 /// The columns that filters and the widest tiles read. They are kept apart so that a scan reads a quarter as much.
 #[derive(Clone, Copy)]
@@ -29,19 +52,22 @@ pub struct Details {
     pub updated_at: BusinessTime,
 }
 
-/// The orders of one source, deleted ones included, in the order of their ids.
+/// The orders of one shard, deleted ones included, in the order of their ids.
 pub struct SourceOrders<'a> {
     pub workload: &'a Workload,
     pub source: u32,
+    indexes: Range<usize>,
     sequence: Sequence,
     pub facets: Vec<Facets>,
     pub details: Vec<Details>,
 }
 
 impl SourceOrders<'_> {
-    pub fn preloaded(workload: &Workload, source: u32) -> SourceOrders<'_> {
-        let mut orders = SourceOrders { workload, source, sequence: 0, facets: Vec::new(), details: Vec::new() };
-        for index in 0..workload.count_below(source, workload.preloaded_ids().end) {
+    pub fn preloaded(workload: &Workload, Shard { source, indexes }: Shard) -> SourceOrders<'_> {
+        let preloaded = indexes.start..workload.count_below(source, workload.preloaded_ids().end).min(indexes.end);
+        let (facets, details) = (Vec::with_capacity(preloaded.len()), Vec::with_capacity(preloaded.len()));
+        let mut orders = SourceOrders { workload, source, indexes, sequence: 0, facets, details };
+        for index in preloaded {
             let id = workload.nth_id(source, index);
             orders.apply(OrderChange { id, version: workload.preloaded(id) });
         }
@@ -61,7 +87,14 @@ impl SourceOrders<'_> {
 
     /// The index of the first order that was created at or after `time`.
     pub fn first_since(&self, time: BusinessTime) -> usize {
-        self.workload.count_below(self.source, self.workload.first_id_since(time)).min(self.facets.len())
+        let earlier = self.workload.count_below(self.source, self.workload.first_id_since(time));
+        earlier.saturating_sub(self.indexes.start).min(self.facets.len())
+    }
+
+    /// The index of one of the source's orders, if it is this shard's.
+    pub fn index_of(&self, id: u64) -> Option<usize> {
+        let in_source = self.workload.index_of(id);
+        self.indexes.contains(&in_source).then(|| in_source - self.indexes.start)
     }
 
     pub fn version(&self, index: usize) -> Option<Version> {
@@ -70,9 +103,9 @@ impl SourceOrders<'_> {
     }
 
     fn apply(&mut self, change: OrderChange) {
-        let index = self.workload.index_of(change.id);
+        let Some(index) = self.index_of(change.id) else { return };
         while self.facets.len() <= index {
-            let id = self.workload.nth_id(self.source, self.facets.len());
+            let id = self.workload.nth_id(self.source, self.indexes.start + self.facets.len());
             let facts @ Facts { game, country, platform, .. } = self.workload.facts(id);
             self.facets.push(Facets { amount_cents: 0, tag: 0, status: None, game, country, platform });
             self.details.push(Details { id, facts, updated_at: 0 });

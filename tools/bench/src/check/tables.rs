@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 
-use super::replay::{SmallTables, SourceOrders};
+use super::replay::{SHARD_ORDERS, Shard, SmallTables, SourceOrders};
 use super::{Fault, Violation, claims};
 use crate::history::{Checksums, Digest, FinalState, History};
 use crate::workload::orders::{Facts, Version};
@@ -122,9 +122,9 @@ struct Piece {
 fn replay_orders(workload: &Workload, claims: &[Sequence], one_in: u32) -> Vec<Piece> {
     let count = order_pieces(workload, claims);
     let empty = || vec![Piece::default(); count as usize];
-    let of_source = |source: u32| {
-        let mut orders = SourceOrders::preloaded(workload, source);
-        orders.advance_to(claims[source as usize]);
+    let of_shard = |shard| {
+        let mut orders = SourceOrders::preloaded(workload, shard);
+        orders.advance_to(claims[orders.source as usize]);
         let (mut pieces, mut text) = (empty(), Vec::new());
         for (index, details) in orders.details.iter().enumerate() {
             let Some(version) = orders.version(index) else { continue };
@@ -143,7 +143,7 @@ fn replay_orders(workload: &Workload, claims: &[Sequence], one_in: u32) -> Vec<P
     };
     let join = |(a, b): (Piece, Piece)| Piece { text: a.text.joined(b.text), checksum: a.checksum.joined(b.checksum) };
     let join_all = |a: Vec<Piece>, b: Vec<Piece>| a.into_iter().zip(b).map(join).collect();
-    (0..workload.shape.sources).par_bridge().map(of_source).reduce(empty, join_all)
+    Shard::all(workload, SHARD_ORDERS).par_bridge().map(of_shard).reduce(empty, join_all)
 }
 
 fn small_digests(workload: &Workload, claims: &[Sequence]) -> Vec<Digest> {

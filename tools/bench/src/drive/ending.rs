@@ -32,7 +32,7 @@ pub async fn read(workload: &Workload, fleet: &Arc<Fleet>, one_in: u32) -> anyho
                 connection.replies(|_, line| digest.add(line)).await.map(|()| digest)
             };
             let digest = fleet.persist(turn, read).await?;
-            Ok((query, digest))
+            anyhow::Ok((query, digest))
         }
     };
     let digests = in_parallel(tables::queries(workload, &claims, one_in), CONNECTIONS, digest).await;

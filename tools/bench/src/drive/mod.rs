@@ -3,10 +3,13 @@
 //! It is open-loop. What is due does not depend on how the database is doing, and everything is timed from when it
 //! was due, so a stall is charged to all the work that it delayed.
 
+pub mod ageing;
 mod alarms;
 mod analysts;
+pub mod bulk;
 pub mod ending;
 pub mod preload;
+pub mod rest;
 mod stream;
 mod tiles;
 mod viewers;
@@ -79,7 +82,7 @@ pub struct DriverState {
     viewer_connections: Semaphore,
     began: Instant,
     alarms: Alarms,
-    /// Nothing falls due from here on.
+    /// No dashboard falls due from here on.
     end: AtomicU64,
 }
 
@@ -141,6 +144,11 @@ impl DriverState {
 
     pub fn end(&self) -> Micros {
         self.end.load(Relaxed)
+    }
+
+    /// When the stream's last transaction falls due.
+    fn end_of_stream(&self) -> Micros {
+        self.end().saturating_add(self.plan.stream_alone)
     }
 
     pub fn end_at(&self, end: Micros) {

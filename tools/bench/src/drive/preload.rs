@@ -1,4 +1,4 @@
-//! The first load: the tables, the small ones' rows, then the orders, a million to a `COPY`.
+//! The first load: the tables, the small ones' rows, then the orders, a million to a `COPY` or by [bulk loads](super::bulk).
 //!
 //! Rows are made as they are sent, so the loader holds a megabyte for each connection. Every step is an upsert, and is
 //! simply done again if the cluster asks for that.
@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::bulk::Bucket;
 use crate::client::{Connection, Failure};
 use crate::fleet::Fleet;
 use crate::plan::Driver;
@@ -26,6 +27,8 @@ pub struct Loaded {
     pub orders: u64,
     pub orders_seconds: f64,
     pub orders_per_second: f64,
+    /// If it was a bulk load: waiting for its objects to be made, which `orders_seconds` leaves out.
+    pub upload_seconds: Option<f64>,
     /// Creating all the tables, and filling the smaller ones.
     pub tables_seconds: f64,
     /// Folding what was still in the delta when the last `COPY` returned.
@@ -37,6 +40,7 @@ pub async fn load(
     fleet: &Arc<Fleet>,
     driver: Driver,
     connections: usize,
+    bulk: Option<&Bucket>,
 ) -> anyhow::Result<Loaded> {
     let began = Instant::now();
     if driver.index == 0 {
@@ -49,32 +53,56 @@ pub async fn load(
     }
     let tables_seconds = began.elapsed().as_secs_f64();
 
-    let (began, loaded) = (Instant::now(), Arc::new(AtomicU64::new(0)));
+    let began = Instant::now();
+    let (orders, upload_seconds) = match bulk {
+        Some(bucket) => {
+            let upload = async { bucket.upload(workload, driver, connections).await.context("uploading the orders") };
+            let load = async {
+                match driver.index {
+                    0 => bucket.load(workload, fleet).await.context("loading the orders from their bucket").map(Some),
+                    _ => Ok(None),
+                }
+            };
+            let (orders, waited) = tokio::try_join!(upload, load)?;
+            (orders, waited.map(|waited| waited.as_secs_f64()))
+        }
+        None => (copy_orders(workload, fleet, driver, connections, |_| true).await.context("loading orders")?, None),
+    };
+    let orders_seconds = began.elapsed().as_secs_f64() - upload_seconds.unwrap_or(0.0);
+
+    let began = Instant::now();
+    fleet.query("CHECKPOINT").await.context("folding the preload")?;
+    let (checkpoint_seconds, orders_per_second) = (began.elapsed().as_secs_f64(), orders as f64 / orders_seconds);
+    Ok(Loaded { orders, orders_seconds, orders_per_second, upload_seconds, tables_seconds, checkpoint_seconds })
+}
+
+/// Writes the driver's share of the chosen orders as the preload has them, and returns how many those are.
+pub(super) async fn copy_orders(
+    workload: &Arc<Workload>,
+    fleet: &Arc<Fleet>,
+    driver: Driver,
+    connections: usize,
+    is_chosen: impl Fn(u64) -> bool + Clone + Send + Sync + 'static,
+) -> anyhow::Result<u64> {
     let copies = (0..workload.preloaded_ids().end.div_ceil(IDS_A_COPY)).filter(|&copy| driver.takes(copy));
-    let copy_all = in_parallel(copies, connections, |turn, copy| {
-        let (workload, fleet, loaded) = (workload.clone(), fleet.clone(), loaded.clone());
+    let (began, total) = (Instant::now(), Arc::new(AtomicU64::new(0)));
+    let all = in_parallel(copies, connections, |turn, copy| {
+        let (workload, fleet, is_chosen, total) = (workload.clone(), fleet.clone(), is_chosen.clone(), total.clone());
         async move {
-            let rows = fleet.persist(turn, |connection| copy_orders(connection, &workload, copy)).await?;
-            loaded.fetch_add(rows, Relaxed);
-            Ok(())
+            let orders = fleet.persist(turn, |connection| copy_once(connection, &workload, copy, &is_chosen)).await?;
+            anyhow::Ok(total.fetch_add(orders, Relaxed))
         }
     });
     let tell = async {
         loop {
             tokio::time::sleep(Duration::from_secs(10)).await;
-            eprintln!("{:5.0} s {} orders loaded", began.elapsed().as_secs_f64(), loaded.load(Relaxed));
+            eprintln!("{:5.0} s {} orders written", began.elapsed().as_secs_f64(), total.load(Relaxed));
         }
     };
     tokio::select! {
-        outcome = copy_all => outcome.context("loading orders")?,
+        outcome = all => outcome.map(|_| total.load(Relaxed)),
         never = tell => never,
-    };
-    let (orders, orders_seconds) = (loaded.load(Relaxed), began.elapsed().as_secs_f64());
-
-    let began = Instant::now();
-    fleet.query("CHECKPOINT").await.context("folding the preload")?;
-    let (checkpoint_seconds, orders_per_second) = (began.elapsed().as_secs_f64(), orders as f64 / orders_seconds);
-    Ok(Loaded { orders, orders_seconds, orders_per_second, tables_seconds, checkpoint_seconds })
+    }
 }
 
 pub async fn require_no_tables(fleet: &Fleet) -> anyhow::Result<()> {
@@ -112,11 +140,17 @@ async fn load_tables(workload: &Arc<Workload>, fleet: &Arc<Fleet>) -> anyhow::Re
     in_parallel(tables, SMALL_CONNECTIONS, fill).await.map(drop).context("filling the smaller tables")
 }
 
-async fn copy_orders(mut connection: Connection, workload: &Workload, copy: u64) -> Result<u64, Failure> {
+async fn copy_once(
+    mut connection: Connection,
+    workload: &Workload,
+    copy: u64,
+    is_chosen: &impl Fn(u64) -> bool,
+) -> Result<u64, Failure> {
     let (first, mut total) = (copy * IDS_A_COPY, 0);
     let end = workload.preloaded_ids().end.min(first + IDS_A_COPY);
     for from in (first..end).step_by(IDS_A_WRITE as usize) {
-        let (rows, count) = workload.preloaded_orders_text(from..end.min(from + IDS_A_WRITE));
+        let ids = (from..end.min(from + IDS_A_WRITE)).filter(|&id| is_chosen(id));
+        let (rows, count) = workload.preloaded_orders_text(Vec::from_iter(ids).into_iter());
         if from == first {
             connection.queue(&rows.copy_statement());
         }
@@ -130,15 +164,15 @@ async fn copy_orders(mut connection: Connection, workload: &Workload, copy: u64)
 }
 
 /// Runs a task for each item, `at_once` at a time, and returns their results in any order.
-pub(super) async fn in_parallel<Item, T: Send + 'static, Task>(
+pub(super) async fn in_parallel<Item, T: Send + 'static, E: Into<anyhow::Error> + Send + 'static, Task>(
     items: impl IntoIterator<Item = Item>,
     at_once: usize,
     task: impl Fn(usize, Item) -> Task,
 ) -> anyhow::Result<Vec<T>>
 where
-    Task: Future<Output = Result<T, Failure>> + Send + 'static,
+    Task: Future<Output = Result<T, E>> + Send + 'static,
 {
     let tasks =
         stream::iter(items).enumerate().map(|(turn, item)| AbortOnDropHandle::new(tokio::spawn(task(turn, item))));
-    tasks.buffer_unordered(at_once).map(|joined| anyhow::Ok(joined??)).try_collect().await
+    tasks.buffer_unordered(at_once).map(|joined| joined?.map_err(Into::into)).try_collect().await
 }

@@ -33,14 +33,14 @@ pub async fn run_source(run: Arc<DriverState>, id: u32) {
     let (mut stopped, played) = (false, run.history.lock().writes[id as usize].len());
     for sequence in played as Sequence + 1.. {
         let due = run.workload.due(id, sequence);
-        if due >= run.end() {
+        if due >= run.end_of_stream() {
             break;
         }
         let was_idle = run.now() < due;
         run.sleep_until(due).await;
         let transaction = run.workload.transaction(id, sequence);
         let mut write = Write { changes: transaction.changes(), sent: None, acknowledged: None };
-        stopped |= run.now().saturating_sub(run.end()) > CATCH_UP;
+        stopped |= run.now().saturating_sub(run.end_of_stream()) > CATCH_UP;
         if !stopped {
             let copies = run.workload.transaction_text(&transaction);
             if was_idle {
@@ -90,7 +90,7 @@ impl Source {
             false
         };
         let given_up = async {
-            while run.now().saturating_sub(run.end()) < SETTLE {
+            while run.now().saturating_sub(run.end_of_stream()) < SETTLE {
                 run.sleep_until(run.now() + SECOND).await;
             }
         };

@@ -63,7 +63,8 @@ impl DriverState {
     }
 
     async fn ask_node(&self, node: &Node, tile: Tile, audience: Audience, due: Micros) -> Result<Micros, Failure> {
-        let mut connection = node.borrow_connection().await?;
+        let role = (self.plan.policies && audience == Audience::Viewers).then_some(viewers::ROLE);
+        let mut connection = node.borrow_connection(role).await?;
         // Connections are shared, and some side runs switch reuse half-way, so the setting goes with the tile.
         if !self.reuse_aggregates.load(Relaxed) {
             connection.queue("SET silt.reuse_aggregates = off");
@@ -76,7 +77,10 @@ impl DriverState {
         match audience {
             Audience::Analysts => connection.queue(&format!("{BEGIN}; {PROGRESS}; {}; COMMIT", self.sql(&tile))),
             Audience::Viewers => {
-                let (sql, values) = viewers::prepared(&tile);
+                let (sql, values) = viewers::prepared(&tile, self.plan.policies);
+                if self.plan.policies {
+                    connection.queue(&viewers::choice_of_game(&tile));
+                }
                 if !rand::random_ratio(1, self.plan.viewers_claim_one_in) {
                     connection.queue_prepared(sql, &values);
                     connection.replies(|_, _| {}).await?;

@@ -1,16 +1,30 @@
-//! Declares the plan's materialized views, and waits for their rollups.
+//! Declares the plan's policy and materialized views, and waits for the views' rollups.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 
+use crate::client::Failure;
 use crate::fleet::Fleet;
 use crate::plan::{Plan, Side};
 use crate::workload::text::statements_of;
+use crate::workload::viewers;
 
 const PATIENCE: Duration = Duration::from_secs(3600);
 
+/// The viewers' role has the password of the role that runs the benchmark.
+async fn declare_policy(fleet: &Fleet) -> Result<(), Failure> {
+    let password = std::env::var("PGPASSWORD").map_or("NULL".into(), |text| format!("'{}'", text.replace('\'', "''")));
+    match fleet.query(&format!("CREATE USER {} PASSWORD {password}", viewers::ROLE)).await {
+        Err(failure) if failure.sqlstate() != "42710" => Err(failure),
+        _ => fleet.query(viewers::POLICY).await.map(drop),
+    }
+}
+
 pub async fn declare(plan: &Plan, fleet: &Fleet) -> anyhow::Result<()> {
+    if plan.policies {
+        declare_policy(fleet).await.context("declaring the policy")?;
+    }
     if !plan.views {
         return Ok(());
     }

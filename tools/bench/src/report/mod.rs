@@ -1,7 +1,9 @@
 //! The figures of a run, and its verdicts.
 
+mod costs;
 mod print;
 mod rules;
+mod stalls;
 mod stretches;
 mod timeline;
 
@@ -18,7 +20,8 @@ use crate::plan::{Plan, Size};
 use crate::status::Counters;
 use crate::watch::Observations;
 use crate::workload::tiles::{Kind, Window};
-use crate::workload::{Micros, Workload};
+use crate::workload::{Micros, SECOND, Workload};
+pub use costs::ByRole;
 pub use rules::{DASHBOARD_TARGET_MS, VIEWERS_TARGET_MS, Verdict};
 pub use stretches::Stretch;
 
@@ -28,6 +31,8 @@ const LATENESS_LIMIT_MS: f64 = 50.0;
 /// S3 Standard's dollars for a thousand requests. Deletes are free.
 const WRITE_PRICE: f64 = 0.005;
 const READ_PRICE: f64 = 0.0004;
+/// The two ends of a long run are compared over this long.
+const FIVE_MINUTES: Micros = 300 * SECOND;
 const VIOLATIONS_KEPT: usize = 20;
 
 /// Everything that is known about a run once it has ended.
@@ -54,6 +59,11 @@ pub struct Report {
     /// The headline's targets, or a side run's.
     pub targets: Vec<Verdict>,
     pub dashboards: Latency,
+    /// Those of the first and of the last five measured minutes, if there were ten.
+    pub first_five_minutes: Option<Latency>,
+    pub last_five_minutes: Option<Latency>,
+    #[serde(flatten)]
+    pub costs: costs::Costs,
     /// Those that ended in the measured time.
     pub dashboards_per_second: f64,
     /// All of the query nodes' CPU, the stream's share included, for every eight tiles answered.
@@ -78,6 +88,7 @@ pub struct Report {
     /// The parts of a side run.
     pub stretches: Vec<stretches::Figures>,
     pub timeline: Vec<timeline::Period>,
+    pub stalls: Vec<stalls::Stall>,
     /// What `--search` found.
     pub highest_dashboards_per_second: Option<f64>,
     pub highest_changes_per_second: Option<f64>,
@@ -85,6 +96,7 @@ pub struct Report {
     /// The first of the two runs of `slope`, and what a dashboard's CPU gained from it to this one.
     pub smaller: Option<Box<Report>>,
     pub slope_ns_a_row: Option<f64>,
+    pub slope_ns_a_row_by_role: Option<BTreeMap<String, f64>>,
     /// The second run of `--reuse both`.
     pub without_reuse: Option<Box<Report>>,
 }
@@ -137,11 +149,14 @@ impl Evidence<'_> {
         waits.into_iter().map(|(key, waits)| (key, Latency::of(waits))).collect()
     }
 
-    fn changes_per_second(&self) -> f64 {
-        let period = self.plan.measured_period();
+    fn changes_acknowledged(&self, period: Range<Micros>) -> f64 {
         let writes =
             self.history.all_writes().filter(|(.., write)| write.acknowledged.is_some_and(|at| period.contains(&at)));
-        writes.fold(0.0, |sum, (.., write)| sum + f64::from(write.changes)) / (self.plan.measured as f64 / 1e6)
+        writes.fold(0.0, |sum, (.., write)| sum + f64::from(write.changes))
+    }
+
+    fn changes_per_second(&self) -> f64 {
+        self.changes_acknowledged(self.plan.measured_period()) / (self.plan.measured as f64 / 1e6)
     }
 
     fn roles(&self) -> BTreeMap<String, Usage> {
@@ -190,6 +205,7 @@ impl Report {
         let period = plan.measured_period();
         let tiles = history.answers.iter().filter(|answer| period.contains(&answer.received)).count();
         let query_cpu = observations.cpu_seconds("query", period.start, period.end);
+        let is_long = plan.measured >= 2 * FIVE_MINUTES;
         let violations_found = findings.violations.len();
         findings.violations.truncate(VIOLATIONS_KEPT);
         Report {
@@ -206,6 +222,9 @@ impl Report {
                 Vec::new()
             },
             dashboards,
+            first_five_minutes: is_long.then(|| evidence.dashboards(period.start..period.start + FIVE_MINUTES)),
+            last_five_minutes: is_long.then(|| evidence.dashboards(period.end - FIVE_MINUTES..period.end)),
+            costs: costs::of(evidence),
             dashboards_per_second: evidence.dashboards_per_second(&period),
             query_cpu_ms_a_dashboard: (tiles > 0 && query_cpu > 0.0 && plan.viewers == 0)
                 .then(|| 8e3 * query_cpu / tiles as f64),
@@ -225,11 +244,13 @@ impl Report {
             violations: findings.violations,
             stretches: Vec::new(),
             timeline: timeline::of(evidence),
+            stalls: stalls::of(evidence),
             highest_dashboards_per_second: None,
             highest_changes_per_second: None,
             most_viewers: None,
             smaller: None,
             slope_ns_a_row: None,
+            slope_ns_a_row_by_role: None,
             without_reuse: None,
         }
     }

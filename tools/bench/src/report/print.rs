@@ -2,13 +2,16 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Latency, Report};
+use itertools::Itertools;
+
+use super::{ByRole, Latency, Report};
 use crate::drive::Demand;
 use crate::drive::preload::Loaded;
-use crate::plan::Plan;
+use crate::plan::{Plan, Side};
 use crate::watch::LEADER;
 
 const VIOLATIONS_SHOWN: usize = 5;
+const STALLS_SHOWN: usize = 8;
 
 pub fn bytes(bytes: f64) -> String {
     let mib = bytes / f64::from(1 << 20);
@@ -29,6 +32,7 @@ impl Display for Plan {
             at_once => format!("{at_once} dashboards at once"),
         };
         let viewers = if self.viewers > 0 { format!("; {} viewers", self.viewers) } else { String::new() };
+        let viewers = if self.policies { viewers + " under a policy" } else { viewers };
         let views = if self.views { "; views declared" } else { "" };
         write!(
             f,
@@ -45,9 +49,20 @@ impl Display for Plan {
 
 impl Display for Loaded {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let Loaded { orders, orders_seconds, orders_per_second, tables_seconds, checkpoint_seconds } = self;
-        write!(f, "{orders} orders in {orders_seconds:.1} s, {orders_per_second:.0} a second; ")?;
+        let Loaded { orders, orders_seconds, orders_per_second, tables_seconds, checkpoint_seconds, .. } = self;
+        write!(f, "{orders} orders in {orders_seconds:.1} s, {orders_per_second:.0} a second")?;
+        self.upload_seconds
+            .map_or(Ok(()), |it| write!(f, ", by a bulk load that also waited {it:.1} s for its objects"))?;
+        write!(f, "; ")?;
         write!(f, "the other tables took {tables_seconds:.1} s, and the checkpoint {checkpoint_seconds:.1} s")
+    }
+}
+
+/// The parts alone, with as many decimals as the format asks for.
+impl Display for ByRole {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let decimals = f.precision().unwrap_or(0);
+        write!(f, "{}", self.roles.iter().map(|(role, part)| format!("{role} {part:.decimals$}")).join(", "))
     }
 }
 
@@ -61,6 +76,11 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         writeln!(f, "\n{}\n\n{:18}{:>9} {:>8} {:>8} {:>8}", self.plan, "", "count", "p50 ms", "p99 ms", "worst ms")?;
         writeln!(f, "{:18}{}", "dashboards", self.dashboards)?;
+        for (name, waits) in
+            [("  first 5 minutes", self.first_five_minutes), ("  last 5 minutes", self.last_five_minutes)]
+        {
+            waits.map_or(Ok(()), |waits| writeln!(f, "{name:18}{waits}"))?;
+        }
         for (window, latency) in &self.tiles_by_window {
             writeln!(f, "{:18}{latency}", format!("  tiles: {window:?}").to_lowercase())?;
         }
@@ -78,6 +98,7 @@ impl Display for Report {
                 "errors", errors.count, errors.first_message
             )?;
         }
+        self.print_stalls(f)?;
         self.print_stretches(f)?;
         writeln!(f)?;
         for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
@@ -85,6 +106,12 @@ impl Display for Report {
         }
         for verdict in self.rules.iter().chain(&self.targets) {
             writeln!(f, "{}  {}: {}", if verdict.passed { "pass" } else { "FAIL" }, verdict.name, verdict.detail)?;
+        }
+        if matches!(self.plan.side, Some(Side::Model | Side::Slope)) {
+            writeln!(
+                f,
+                "\nThere are fewer players and items than at the real size, which flatters the tiles with many groups."
+            )?;
         }
         if !self.driver_kept_up {
             writeln!(f, "\nThe driver did not keep up, so some of these waits are its own.")?;
@@ -94,6 +121,25 @@ impl Display for Report {
 }
 
 impl Report {
+    fn print_stalls(&self, f: &mut Formatter) -> fmt::Result {
+        for stall in self.stalls.iter().take(STALLS_SHOWN) {
+            write!(
+                f,
+                "{:18}{:.0} ms at {:.0} s: {:.1} cores",
+                "stalled write", stall.worst_ms, stall.second, stall.cores
+            )?;
+            if let Some(disk) = &stall.disk {
+                let [written, discarded, dirty] =
+                    [disk.written_bytes_per_second, disk.discarded_bytes_per_second, disk.dirty_growth_bytes]
+                        .map(|it| it / 1e6);
+                write!(f, "; MB written {written:.0}, discarded {discarded:.0}, dirty {dirty:+.0}")?;
+                write!(f, "; disk {:.0}% busy, queue {:.1}", 100.0 * disk.busy_ratio, disk.queue)?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+
     fn print_stretches(&self, f: &mut Formatter) -> fmt::Result {
         if !self.stretches.is_empty() {
             writeln!(f, "\n{:28}{:>38}{:>9}{:>21}{:>8}{:>8}", "", "dashboards", "ack", "cores", "delta", "store")?;
@@ -116,9 +162,24 @@ impl Report {
 
     fn print_usage(&self, f: &mut Formatter) -> fmt::Result {
         writeln!(f, "{:18}{:.0} changes a second", "stream", self.changes_per_second)?;
-        if let Some(cpu_ms) = self.query_cpu_ms_a_dashboard.filter(|_| self.dashboards.count > 0) {
-            let rate = self.dashboards_per_second;
-            writeln!(f, "{:18}{rate:.2} a second, with {cpu_ms:.0} ms of the query nodes' CPU for each", "dashboards")?;
+        if let Some(cpu) = &self.costs.cpu_us_a_change {
+            writeln!(f, "{:18}{:.1} µs of CPU for a change: {cpu:.1}", "", cpu.total)?;
+        }
+        if let Some(disk) = self.costs.disk_bytes_a_change {
+            writeln!(f, "{:18}{disk:.0} bytes to disk for a change, by the device's count", "")?;
+        }
+        if let Some(written) = &self.costs.written_bytes_a_change {
+            writeln!(f, "{:18}{:.0} by the writers' own: {written}", "", written.total)?;
+        }
+        if self.dashboards.count > 0 {
+            write!(f, "{:18}{:.2} a second", "dashboards", self.dashboards_per_second)?;
+            match (&self.costs.cpu_ms_a_dashboard, self.query_cpu_ms_a_dashboard) {
+                (Some(cpu), _) => writeln!(f, ", with {:.0} ms of CPU for each, less the stream's: {cpu}", cpu.total)?,
+                (None, Some(ms)) => {
+                    writeln!(f, ", with {ms:.0} ms of the query nodes' CPU for each, the stream's included")?
+                }
+                (None, None) => writeln!(f)?,
+            }
         }
         if let Some(loaded) = &self.preload {
             writeln!(f, "{:18}{loaded}", "preload")?;

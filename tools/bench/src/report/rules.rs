@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::{Evidence, Latency};
+use super::{Evidence, FIVE_MINUTES, Latency};
 use crate::check::Findings;
 use crate::history::{History, NEVER};
 use crate::latency::ACK_LIMIT;
@@ -17,7 +17,6 @@ pub const DASHBOARD_TARGET_MS: f64 = 1000.0;
 pub const VIEWERS_TARGET_MS: f64 = 500.0;
 const MEMORY_TARGET_BYTES: u64 = 48 << 30;
 const STREAM_WINDOW: Micros = 10 * SECOND;
-const STEADY_WINDOW: Micros = 300 * SECOND;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Verdict {
@@ -119,7 +118,7 @@ pub fn is_steady(evidence: &Evidence) -> Verdict {
     }
     for (name, figure) in figures {
         let ratio =
-            average(figure, end.saturating_sub(STEADY_WINDOW)..NEVER) / average(figure, start..start + STEADY_WINDOW);
+            average(figure, end.saturating_sub(FIVE_MINUTES)..NEVER) / average(figure, start..start + FIVE_MINUTES);
         passed &= ratio <= 1.2;
         detail += &format!("; {name} × {ratio:.2}");
     }

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::{Evidence, Latency};
+use super::{Evidence, Latency, ROLES};
+use crate::status::Counters;
 use crate::watch::{DataSample, total};
 use crate::workload::Micros;
 
@@ -28,6 +29,8 @@ pub struct Figures {
     pub dashboards_per_second: f64,
     pub acknowledgments: Latency,
     pub cores: BTreeMap<String, f64>,
+    /// Those that each role answered, by method.
+    pub calls_per_second: BTreeMap<&'static str, Counters>,
     pub delta_sent_bytes_per_second: f64,
     pub store_reads_per_second: f64,
 }
@@ -62,6 +65,7 @@ impl Stretch {
             dashboards_per_second: evidence.dashboards_per_second(&period),
             acknowledgments: evidence.acknowledgments(period),
             cores,
+            calls_per_second: ROLES.map(|role| (role, observations.calls_per_second(role, ends[0], ends[1]))).into(),
             delta_sent_bytes_per_second: delta_sent.unwrap_or(f64::NAN),
             store_reads_per_second: rate(|sample| sample.store.get("gets").copied()).unwrap_or(f64::NAN),
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::stalls::DiskUse;
 use super::{Evidence, Latency};
 use crate::history::NEVER;
 use crate::watch::{DataSample, Tables, total};
@@ -18,6 +19,9 @@ pub struct Period {
     pub acknowledgments: Latency,
     pub cores: BTreeMap<String, f64>,
     pub memory_bytes: BTreeMap<String, u64>,
+    pub disk: Option<DiskUse>,
+    /// How often scans waited for the store.
+    pub store_waits: f64,
     pub delta_sent_bytes_per_second: f64,
     pub tables: Option<Tables>,
     pub bytes_stored: Option<f64>,
@@ -39,6 +43,7 @@ pub fn of(evidence: &Evidence) -> Vec<Period> {
         let (before, now) = (&pair[0], &pair[1]);
         let seconds = (now.at - before.at) as f64 / 1e6;
         let [sent_before, sent] = [before, now].map(|sample| metric(sample, "delta", "silt_delta_sent_bytes_total"));
+        let [waits_before, waits] = [before, now].map(|sample| metric(sample, "query", "silt_scan_store_waits_total"));
         let machine = observations.nearest(now.at);
         let roles = machine.into_iter().flat_map(|sample| sample.cpu_seconds.keys());
         Period {
@@ -50,6 +55,8 @@ pub fn of(evidence: &Evidence) -> Vec<Period> {
                 .map(|role| (role.clone(), observations.cpu_seconds(role, before.at, now.at) / seconds))
                 .collect(),
             memory_bytes: machine.map(|sample| sample.memory_bytes.clone()).unwrap_or_default(),
+            disk: observations.nearest(before.at).zip(machine).and_then(|(before, now)| DiskUse::between(before, now)),
+            store_waits: (waits - waits_before).max(0.0),
             delta_sent_bytes_per_second: (sent - sent_before).max(0.0) / seconds,
             tables: now.tables,
             bytes_stored: now.store.get("bytes_stored").copied(),

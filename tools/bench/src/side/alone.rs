@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::Script;
-use crate::drive::DriverState;
+use crate::drive::{DriverState, rest};
 use crate::fleet::Fleet;
 use crate::history::{Answer, NEVER};
 use crate::latency::Latency;
@@ -20,9 +20,7 @@ use crate::report::{Evidence, Verdict};
 use crate::workload::tiles::{Analysts, Filter, Kind, Load, Window};
 use crate::workload::{Micros, Workload};
 
-/// The table is at rest when no job has been seen for so many seconds, if that comes within the longest wait.
-const REST_SECONDS: usize = 10;
-const LONGEST_WAIT_SECONDS: usize = 120;
+const PATIENCE: Duration = Duration::from_secs(120);
 const TARGET: f64 = 1.3;
 
 /// Without the stream, and with it.
@@ -31,14 +29,7 @@ type Waits = [Vec<Micros>; 2];
 /// The answers without the stream, each moved to time 0. They get half as long as those with it.
 pub async fn at_rest(plan: &Plan, workload: &Arc<Workload>, fleet: &Arc<Fleet>) -> anyhow::Result<Vec<Answer>> {
     eprintln!("Asking each tile with no stream, once no job is left");
-    let mut quiet_seconds = 0;
-    for _ in 0..LONGEST_WAIT_SECONDS {
-        quiet_seconds = if fleet.query("SELECT 1 FROM silt.jobs").await?.is_empty() { quiet_seconds + 1 } else { 0 };
-        if quiet_seconds == REST_SECONDS {
-            break;
-        }
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
+    rest::until_no_job_is_left(plan, fleet, PATIENCE).await?;
     let run = DriverState::new(plan.clone(), workload.clone(), fleet.clone(), Instant::now(), NEVER);
     let warm = (plan.warm_up - plan.resumed_at) / 2;
     ask_in_turn(&run, warm + plan.measured / 2, || plan.resumed_at).await;

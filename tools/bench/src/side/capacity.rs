@@ -27,8 +27,10 @@ use crate::workload::{Micros, SECOND};
 
 const LONGEST_CHANGE: Micros = 600 * SECOND;
 /// A fleet must have at least this share of the throughput that linear growth from the smallest would give it.
-const LEAST_SHARE_OF_LINEAR: f64 = 0.6;
+const LEAST_SHARE_OF_LINEAR: f64 = 0.8;
 const MOST_CPU_GROWTH: f64 = 2.0;
+/// This many calls cost a delta node well under a core.
+const MOST_CALLS_A_SECOND: f64 = 4000.0;
 
 /// What was measured of one fleet.
 struct Measured {
@@ -52,7 +54,8 @@ async fn measure_fleets(run: &Arc<DriverState>, resizer: &Resizer<'_>) -> anyhow
     for nodes in run.plan.fleets.iter().map(|phase| phase.nodes) {
         let complete = resizer.resize(nodes, 0, run.now() + LONGEST_CHANGE).await?;
         let began = complete.with_context(|| format!("{nodes} query nodes were never up"))?;
-        let at_once = (nodes / 2).clamp(8, 100);
+        // Each fleet gets the same load for a node, or the larger ones would be compared while they still had room.
+        let at_once = nodes.max(8);
         announce(run, format!("saturating them with {at_once} dashboards at once"));
         let saturated = began + length..began + 2 * length;
         run.saturate(0..at_once, saturated.end).await;
@@ -62,7 +65,7 @@ async fn measure_fleets(run: &Arc<DriverState>, resizer: &Resizer<'_>) -> anyhow
 
         announce(run, "asking each kind of tile by itself");
         let began = run.now();
-        let cpu_ms_a_tile = cpu_of_each_tile(run, resizer, at_once / 2, length / 10).await;
+        let cpu_ms_a_tile = cpu_of_each_tile(run, resizer, (nodes / 4).clamp(4, 50), length / 10).await;
         script.excused.push(began..run.now());
         fleets.push(Measured { nodes, saturated, cpu_ms_a_tile });
 
@@ -78,8 +81,10 @@ async fn measure_fleets(run: &Arc<DriverState>, resizer: &Resizer<'_>) -> anyhow
         }
     }
     fleets.sort_by_key(|fleet| fleet.nodes);
+    let delta_nodes = resizer.status().nodes.iter().filter(|node| node.role == "delta").count();
     let judge = move |evidence: &Evidence| {
         let mut verdicts = throughput_grows(evidence, &fleets);
+        verdicts.push(delta_calls_are_bounded(evidence, &fleets, delta_nodes));
         verdicts.push(tiles_cost_no_more(&fleets));
         verdicts.extend(analysts.map(|(nodes, period)| {
             let waits = evidence.dashboards(period);
@@ -164,11 +169,23 @@ fn throughput_grows(evidence: &Evidence, fleets: &[Measured]) -> Vec<Verdict> {
     let smallest = &fleets[0];
     let grows = |fleet: &Measured| {
         let (growth, linear) = (rate(fleet) / rate(smallest), f64::from(fleet.nodes) / f64::from(smallest.nodes));
-        let least = (LEAST_SHARE_OF_LINEAR * linear).ceil();
-        let name = format!("{} nodes answer {least} times the dashboards of {}", fleet.nodes, smallest.nodes);
+        let least = LEAST_SHARE_OF_LINEAR * linear;
+        let name = format!("{} nodes answer {least:.1} times the dashboards of {}", fleet.nodes, smallest.nodes);
         Verdict::new(name, growth >= least, format!("{growth:.1} times, where {linear:.1} would be linear"))
     };
     [found].into_iter().chain(fleets[1..].iter().map(grows)).collect()
+}
+
+fn delta_calls_are_bounded(evidence: &Evidence, fleets: &[Measured], delta_nodes: usize) -> Verdict {
+    let (mut passed, mut details) = (true, Vec::new());
+    for Measured { nodes, saturated, .. } in fleets {
+        let calls: f64 = evidence.observations.calls_per_second("delta", saturated.start, saturated.end).values().sum();
+        let (of_each, for_each) = (calls / delta_nodes as f64, calls / evidence.dashboards_per_second(saturated));
+        passed &= calls > 0.0 && of_each < MOST_CALLS_A_SECOND;
+        details.push(format!("{of_each:.0} under {nodes} nodes, or {for_each:.0} in all for a dashboard"));
+    }
+    let name = format!("The delta nodes answer under {MOST_CALLS_A_SECOND} calls a second each");
+    Verdict::new(name, passed, details.join("; "))
 }
 
 fn tiles_cost_no_more(fleets: &[Measured]) -> Verdict {

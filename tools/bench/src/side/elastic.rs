@@ -8,7 +8,8 @@
 //! changes, the lower of the two rates applies: the load rises once the new nodes serve, and falls before the old ones
 //! leave.
 //!
-//! A cluster elsewhere is resized and harmed from outside, by the same clock.
+//! A cluster elsewhere is resized and harmed from outside, by the same clock. Its faults must wait out the minute that a change may
+//! take, and so fall in the middle third. The definition excuses no dashboard, so those that meet a fault count like any others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

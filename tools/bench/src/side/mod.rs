@@ -3,10 +3,12 @@
 mod alone;
 mod big_delta;
 mod capacity;
+mod cuts;
 mod elastic;
 mod failure;
 mod hogs;
-mod model;
+pub mod model;
+mod peak;
 mod purge;
 mod rescale;
 mod resizing;
@@ -24,7 +26,7 @@ use crate::drive::DriverState;
 use crate::fleet::Fleet;
 use crate::history::Answer;
 use crate::latency::Latency;
-use crate::plan::{Plan, Side};
+use crate::plan::{Plan, Side, Size};
 use crate::report::{DASHBOARD_TARGET_MS, Evidence, Stretch, VIEWERS_TARGET_MS, Verdict};
 use crate::status::NodeStatus;
 use crate::watch::Tables;
@@ -32,6 +34,7 @@ use crate::workload::{Micros, Workload};
 
 /// The wait that dashboards must stay under when the cluster is at a disadvantage.
 const RELAXED_TARGET_MS: f64 = 3000.0;
+const HEADROOM_TARGET_MS: f64 = 150.0;
 
 type Judge = Box<dyn FnOnce(&Evidence) -> Vec<Verdict> + Send>;
 
@@ -56,10 +59,18 @@ impl Script {
 }
 
 pub fn cluster_options(plan: &Plan) -> Vec<String> {
-    // History is business time too, in which this is a day.
-    let mut options = vec!["--set=history.retention=90s".to_owned()];
+    // History is business time too, and is kept for a day of that. In `slope` and `model` that has about its real pace.
+    let is_real_time = matches!(plan.side, Some(Side::Slope | Side::Model)) && plan.size != Size::Smoke;
+    let mut options = Vec::from_iter((!is_real_time).then(|| "--set=history.retention=90s".to_owned()));
+    if plan.side == Some(Side::Model) && is_real_time {
+        // The caches are empty during the load, whose files would otherwise be too small for compaction to leave their dead rows.
+        options.push(format!("--set=cache.disk_bytes={},load.memory_bytes=3GiB", model::DISK_BYTES_A_CORE));
+    }
     if let Some(Side::BigDelta) = plan.side {
         options.push(format!("--delta-budget={}", big_delta::budget_bytes(plan)));
+    }
+    if let Some(Side::Peak) = plan.side {
+        options.push("--zones=3".to_owned());
     }
     options
 }
@@ -68,7 +79,7 @@ pub fn cluster_options(plan: &Plan) -> Vec<String> {
 pub fn ends_by_itself(plan: &Plan) -> bool {
     matches!(
         plan.side,
-        Some(Side::BigDelta | Side::Failure | Side::Rescale | Side::Capacity | Side::Slope | Side::Model)
+        Some(Side::BigDelta | Side::Failure | Side::Peak | Side::Rescale | Side::Capacity | Side::Slope | Side::Model)
     )
 }
 
@@ -78,12 +89,19 @@ pub async fn prepare(
     workload: &Arc<Workload>,
     fleet: &Arc<Fleet>,
     cluster: Option<&Cluster>,
+    connections: usize,
 ) -> anyhow::Result<Vec<Answer>> {
     match (plan.side, cluster) {
         (Some(Side::Alone), _) => return alone::at_rest(plan, workload, fleet).await,
         (Some(Side::BigDelta), _) => set_folding(fleet, "off").await?,
         (Some(Side::SlowNode), Some(cluster)) => slow_node::spare_the_victim(fleet, cluster)?,
-        (Some(Side::Model), Some(cluster)) => model::give_each_node_one_core(cluster).await?,
+        (Some(Side::Slope), _) => slope::until_at_rest(plan, fleet).await?,
+        (Some(Side::Model), _) => {
+            if let Some(cluster) = cluster {
+                model::give_each_node_one_core(cluster).await?;
+            }
+            return model::age_while_serving(plan, workload, fleet, connections).await;
+        }
         (Some(Side::Cold), Some(cluster)) => {
             let query_nodes = cluster.last_status().sql_addresses().len() as u64;
             let cache_bytes = Tables::read(fleet).await?.orders_base_bytes / 4 / query_nodes;
@@ -101,6 +119,7 @@ pub async fn perform(run: &Arc<DriverState>, cluster: Option<&Cluster>) -> anyho
     match run.plan.side {
         None => Ok(Script::default()),
         Some(Side::Cold) => Ok(Script::judged_by(judge_cold)),
+        Some(Side::Headroom) => Ok(Script::judged_by(judge_headroom)),
         Some(Side::ManyTables) => Ok(Script::judged_by(judge_many_tables)),
         Some(Side::Viewers) => Ok(Script::judged_by(judge_viewers)),
         Some(Side::Slope) => slope::perform(run).await,
@@ -113,6 +132,7 @@ pub async fn perform(run: &Arc<DriverState>, cluster: Option<&Cluster>) -> anyho
         Some(Side::Capacity) => capacity::perform(run, cluster.ok()).await,
         Some(Side::Rescale) => rescale::perform(run, cluster?).await,
         Some(Side::SlowNode) => slow_node::perform(run, cluster?).await,
+        Some(Side::Peak) => peak::perform(run, cluster?).await,
         Some(Side::Failure) => failure::perform(run, cluster?).await,
     }
 }
@@ -120,6 +140,11 @@ pub async fn perform(run: &Arc<DriverState>, cluster: Option<&Cluster>) -> anyho
 fn judge_cold(evidence: &Evidence) -> Vec<Verdict> {
     let waits = evidence.dashboards(evidence.plan.measured_period());
     vec![Verdict::p99_under("Dashboard p99 under 3 s", waits, RELAXED_TARGET_MS)]
+}
+
+fn judge_headroom(evidence: &Evidence) -> Vec<Verdict> {
+    let waits = evidence.dashboards(evidence.plan.measured_period());
+    vec![Verdict::p99_under("Dashboard p99 under 150 ms", waits, HEADROOM_TARGET_MS)]
 }
 
 fn judge_viewers(evidence: &Evidence) -> Vec<Verdict> {

@@ -31,6 +31,7 @@ pub enum Purpose {
     VisitVersion,
     Report,
     Viewers,
+    Ageing,
 }
 
 /// A SplitMix64 sequence.

@@ -277,8 +277,8 @@ impl Workload {
     }
 
     /// The preloaded orders among some ids, and how many they are.
-    pub fn preloaded_orders_text(&self, ids: std::ops::Range<u64>) -> (Rows, u64) {
-        let mut rows = self.order_rows(false, (ids.end - ids.start) as usize);
+    pub fn preloaded_orders_text(&self, ids: impl Iterator<Item = u64>) -> (Rows, u64) {
+        let mut rows = self.order_rows(false, ids.size_hint().0);
         let (row, mut count) = (&mut Row(&mut rows.text), 0);
         for (id, version) in ids.filter_map(|id| Some((id, self.preloaded(id)?))) {
             self.write_random_key(row, id);

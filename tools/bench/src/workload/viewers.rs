@@ -30,11 +30,32 @@ pub fn arrivals(workload: &Workload, group: u32, viewers: f64) -> impl Iterator<
     })
 }
 
-/// A viewer's tile as a statement to prepare, and the values of its parameters.
-pub fn prepared(tile: &Tile) -> (String, Vec<String>) {
+/// The role of every viewer under `--policies`.
+pub const ROLE: &str = "viewer";
+
+/// What `--policies` declares once that role exists.
+pub const POLICY: &str = "GRANT SELECT ON orders, progress TO viewer;
+    ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+    DROP POLICY IF EXISTS own_game ON orders;
+    CREATE POLICY own_game ON orders FOR SELECT TO viewer USING (game_id = current_setting('app.game')::int)";
+
+fn game_of(tile: &Tile) -> String {
     let Filter::Game(game) = tile.filter else { unreachable!("a viewer has one game") };
+    game.to_string()
+}
+
+/// The statement that tells the policy whose tile comes next.
+pub fn choice_of_game(tile: &Tile) -> String {
+    format!("SET app.game = {}", game_of(tile))
+}
+
+/// A viewer's tile as a statement to prepare, and the values of its parameters.
+pub fn prepared(tile: &Tile, has_policy: bool) -> (String, Vec<String>) {
+    let game = game_of(tile);
     match tile.since() {
-        Some(since) => (tile.sql_where("created_at >= $1 AND game_id = $2"), vec![timestamp(since), game.to_string()]),
-        None => (tile.sql_where("game_id = $1"), vec![game.to_string()]),
+        Some(since) if has_policy => (tile.sql_where("created_at >= $1"), vec![timestamp(since)]),
+        None if has_policy => (tile.sql_where("TRUE"), Vec::new()),
+        Some(since) => (tile.sql_where("created_at >= $1 AND game_id = $2"), vec![timestamp(since), game]),
+        None => (tile.sql_where("game_id = $1"), vec![game]),
     }
 }

@@ -23,7 +23,7 @@ use datafusion::physical_plan::{
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use datafusion::physical_plan::metrics::Time;
-use silt_scan::fused::{Merged, may_merge_in_arrays, merge_in_arrays, read_once, stream_of};
+use silt_scan::fused::{FusedExec, Merged, may_merge_in_arrays, merge_in_arrays, read_once, stream_of};
 
 use crate::Plan;
 use crate::settings::QuerySettings;
@@ -72,9 +72,10 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
     }
     let all = read_once(states)?;
     let threads = context.session_config().target_partitions();
+    let spilling = |last: Plan| if rows > few_rows && may_fuse { FusedExec::over(last) } else { last };
     if rows <= few_rows || threads == 1 {
         let keep = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
-        return plan.replace_children(vec![all], keep)?.execute(0, context);
+        return spilling(plan.replace_children(vec![all], keep)?).execute(0, context);
     }
     let keys = aggregate.group_expr();
     let repartitioned = Arc::new(RepartitionExec::try_new(all, Partitioning::Hash(keys.input_exprs(), threads))?);
@@ -86,7 +87,7 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
         repartitioned,
         aggregate.input_schema(),
     )?;
-    CoalescePartitionsExec::new(Arc::new(merged)).execute(0, context)
+    CoalescePartitionsExec::new(spilling(Arc::new(merged))).execute(0, context)
 }
 
 impl ExecutionPlan for MergeExec {

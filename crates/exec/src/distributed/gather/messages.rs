@@ -13,6 +13,7 @@ use silt_host::rpc::{Lane, Request};
 
 use crate::distributed::assignment::Assignment;
 use crate::distributed::lease::{AttemptId, TaskId};
+use crate::receipt::QueryCost;
 use crate::runtime::QueryId;
 use crate::settings::QuerySettings;
 
@@ -62,7 +63,7 @@ impl Request for DropPages {
 #[derive(Serialize, Deserialize)]
 pub enum PageReply {
     /// The end of the result. If metrics were asked for, `report` is the plan that ran, with its metrics.
-    Last { rows: Vec<Bytes>, report: Option<String> },
+    Last { rows: Vec<Bytes>, report: Option<String>, cost: QueryCost },
     /// A page that is not the last.
     Partial { rows: Vec<Bytes> },
     /// The worker could not decode the plan, so the coordinator should run the query alone.

@@ -68,6 +68,7 @@ use super::worker_set::WorkerSet;
 use crate::Plan;
 use crate::explain::{ShownOperator, WorkerReport};
 use crate::sorts::ExternalSortExec;
+use crate::windows::LeadersExec;
 
 /// Puts a [`GatherExec`] in place of each scan that is spread, together with the operators above it that can run on the
 /// same node. Returns `None` if the rows of some scan have to be shuffled between workers.
@@ -175,6 +176,7 @@ fn divided_scan<'a>(plan: &'a Plan, workers: &WorkerSet) -> Option<&'a Arc<ScanS
             || plan.is::<ProjectionExec>()
             || plan.is::<LocalLimitExec>()
             || plan.is::<JoinOutputExec>()
+            || plan.is::<LeadersExec>()
             || plan.is::<KnownOrderExec>()
     };
     if !is_indifferent {

@@ -160,7 +160,8 @@ impl RemoteTask {
         self.attempt.distribution.0.detector.health().heard(&self.worker.name, Instant::now());
         match reply {
             PageReply::Partial { rows } => Ok(ReceivedPage { rows, is_last: false }),
-            PageReply::Last { rows, report } => {
+            PageReply::Last { rows, report, cost } => {
+                self.attempt.settings.note_cost(cost);
                 if let Some(report) = report {
                     self.report.set(report).ok();
                 }

@@ -28,6 +28,7 @@ use crate::distributed::codec::DividedScan;
 use crate::distributed::lease::{Lease, TaskId, lease_lost};
 use crate::distributed::task_root::{TaskRootExec, decode_error};
 use crate::explain::WorkerReport;
+use crate::runtime::QueryProgress;
 
 pub(super) type BatchStream = BoxStream<'static, Result<RecordBatch>>;
 
@@ -57,10 +58,11 @@ impl Distribution {
         if only_if_warm && !is_warm(&plan).await? {
             return Ok(PageReply::Declined);
         }
+        let progress = QueryProgress::of(&context);
         let mut rows = execute(&plan, context)?;
         let to_reply = move |RowPage { rows, is_last }| {
             if is_last {
-                PageReply::Last { rows, report: with_metrics.then(|| metrics_of(&plan)) }
+                PageReply::Last { rows, report: with_metrics.then(|| metrics_of(&plan)), cost: progress.take_cost() }
             } else {
                 PageReply::Partial { rows }
             }

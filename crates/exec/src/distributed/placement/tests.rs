@@ -222,3 +222,19 @@ fn with_any_one_zone_away_every_block_is_read_by_a_node_that_holds_it() {
     }
     assert!(!Placement::new(whole.default_pool()).without(&name(0)).without(&name(1)).groups()[0].has_every_block());
 }
+
+#[test]
+fn a_zone_that_is_away_or_loading_has_its_blocks_read_where_their_copies_are_on_disk() {
+    for state in [MemberState::Down, MemberState::Starting] {
+        let states = (0..9).map(|node| if node % 3 == 0 { state } else { MemberState::Up });
+        let mut catalog = catalog(states, vec![(roster(0..9, false), None)]);
+        (0..9).for_each(|node| Arc::make_mut(&mut catalog.members[&name(node)]).zone = Some((node % 3).to_string()));
+        let placement = Placement::with_disk_standby(catalog.default_pool());
+        let [group] = placement.groups() else { panic!("there is one group") };
+        assert!(group.size() == 6 && !group.has_every_block());
+        let owners = Owners::new(&roster(0..9, false), &catalog);
+        for ((_, block), (part, reader)) in readers(&placement.router(group), &files()) {
+            assert!(owners.holders(&part, block).contains(&reader));
+        }
+    }
+}

@@ -120,9 +120,13 @@ impl GroupLists {
     fn head_of(&self, list: &PartialStates) -> Result<Option<BooleanBuffer>> {
         let is_whole = list.num_rows() <= WHOLE_HEADS * self.ranking.head_rows();
         let mut highest = Highest::new(if is_whole { list.num_rows() } else { self.ranking.head_rows() });
+        if let Some(totals) = list.ordered_totals(self.ranking.score) {
+            highest.extend(totals.map(i128::from));
+            return Ok(Some(highest.into_marks()));
+        }
         for rows in list.ranges() {
             let Some(scores) = scores_of(&list.state_column(self.ranking.score, rows)?) else { return Ok(None) };
-            highest.extend(&scores);
+            highest.extend(scores.iter().copied());
         }
         Ok(Some(highest.into_marks()))
     }
@@ -210,16 +214,19 @@ impl Highest {
         Self { count, candidates: Vec::with_capacity(2 * count), lowest_kept: None, scores_seen: 0 }
     }
 
-    fn extend(&mut self, scores: &[i128]) {
-        for (row, &score) in (self.scores_seen..).zip(scores) {
-            if self.lowest_kept.is_none_or(|lowest| score > lowest) {
+    fn extend(&mut self, scores: impl Iterator<Item = i128>) {
+        let (mut row, mut lowest_kept) = (self.scores_seen, self.lowest_kept);
+        for score in scores {
+            if lowest_kept.is_none_or(|lowest| score > lowest) {
                 self.candidates.push((score, row));
                 if self.candidates.len() == 2 * self.count {
                     self.cut_back();
+                    lowest_kept = self.lowest_kept;
                 }
             }
+            row += 1;
         }
-        self.scores_seen += scores.len();
+        self.scores_seen = row;
     }
 
     fn cut_back(&mut self) {
@@ -285,7 +292,7 @@ mod tests {
             scores in prop::collection::vec(-9..9_i128, 8..200), count in 1..8_usize,
         ) {
             let mut highest = Highest::new(count);
-            scores.chunks(7).for_each(|scores| highest.extend(scores));
+            scores.chunks(7).for_each(|scores| highest.extend(scores.iter().copied()));
             let head = highest.into_marks().set_indices().map(|row| scores[row]).sorted().collect_vec();
             prop_assert_eq!(head, scores.iter().copied().sorted().tail(count).collect_vec());
         }

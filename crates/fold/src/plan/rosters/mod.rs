@@ -8,7 +8,7 @@
 //!    dissolved has an empty next roster, and promoting that drops the group.
 //!
 //! The invariant is make before break: while a live node has a block loaded, its work does not move to a node that has
-//! not. The wait has a deadline, after which the work moves cold.
+//! not. The wait has a deadline, after which the work moves cold. It is put off while a node's memory is still filling.
 //!
 //! The planner remembers only when things began. A new leader starts those clocks again, which merely delays a change.
 
@@ -87,7 +87,8 @@ impl RosterPlanner {
             let group = &rosters.groups[index];
             let Some(next) = &group.next else { continue };
             let is_overdue = now >= *self.changing_since.entry(group.number).or_insert(now) + settings.load_timeout;
-            if nodes.may_promote(&rosters, group, next, is_overdue || ready.contains(&group.number)) {
+            let is_filling = next.roster.nodes.iter().filter_map(|node| reports.get(node)).any(|it| it.is_filling);
+            if nodes.may_promote(&rosters, group, next, is_overdue && !is_filling || ready.contains(&group.number)) {
                 let group = &mut rosters.groups[index];
                 group.serving = group.next.take().expect("it has a next roster").roster;
             }

@@ -22,6 +22,7 @@ struct Model {
     loaded: BTreeMap<NodeName, u64>,
     /// The nodes that do not finish loading.
     stuck: BTreeSet<NodeName>,
+    is_filling: bool,
     zones: BTreeMap<NodeName, String>,
 }
 
@@ -40,6 +41,7 @@ impl Model {
             working_set_bytes: working_set_gib * GIB,
             loaded: BTreeMap::new(),
             stuck: BTreeSet::new(),
+            is_filling: false,
             zones: BTreeMap::new(),
         };
         (0..4).for_each(|number| model.put(format!("delta-{number}").as_str().into(), Role::Delta, MemberState::Up));
@@ -91,8 +93,12 @@ impl Model {
     /// Takes one step of the planner and checks it. Then each node does what it would have done.
     fn tick(&mut self) {
         self.now += TICK;
-        let report =
-            |loaded| CacheReport { memory_bytes: NODE_BYTES, working_set_bytes: self.working_set_bytes, loaded };
+        let report = |loaded| CacheReport {
+            memory_bytes: NODE_BYTES,
+            working_set_bytes: self.working_set_bytes,
+            loaded,
+            is_filling: self.is_filling,
+        };
         let reports = self.loaded.iter().map(|(node, &loaded)| (node.clone(), report(loaded))).collect();
         let changing_since = self.planner.changing_since.clone();
         if let Some(rosters) = self.planner.step(self.now, self.catalog.default_pool(), &reports, &self.settings) {
@@ -258,6 +264,19 @@ fn the_first_of_a_slow_wave_join_the_rest() {
     model.stuck.clear();
     model.settle();
     assert_eq!(model.sizes(), [8, 25, 25]);
+}
+
+#[test]
+fn a_large_joiner_gets_no_work_while_its_memory_is_filling() {
+    let mut model = Model::new(6, 10);
+    model.stuck.insert(name(6));
+    model.is_filling = true;
+    model.start([6]);
+    model.run_for(3 * model.settings.load_timeout);
+    assert!(!model.serves(6));
+    model.is_filling = false;
+    model.run_for(Duration::from_secs(1));
+    assert!(model.serves(6));
 }
 
 #[test]

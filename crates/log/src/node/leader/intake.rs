@@ -375,8 +375,8 @@ impl LeaderContext {
 
     pub(super) fn pressure(&self) -> Pressure {
         let settings = &self.node.settings;
-        let members = self.leadership.members.lock();
         let applied = self.node.applier.applied();
+        let members = self.leadership.members.lock();
         let staged_bytes: u64 = applied.state().stagings().values().map(|staging| staging.awaited_bytes).sum();
         let coming_bytes = staged_bytes + self.leadership.intake.admitted_bytes.used_bytes();
         let last_staging = *self.leadership.intake.last_staging.lock();

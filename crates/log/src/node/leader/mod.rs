@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, NodeName, Result};
+use silt_host::lone_thread::step_aside;
 use silt_host::rpc::Routes;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -138,7 +139,9 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
         voting.read(leadership.term, &leadership.reads, |applied| applied.state().is_resend(&source)).await
     });
-    routes.on(node, |node, GetCatalog(at)| async move { node.voting()?.lead()?.node.applier.applied().catalog_at(at) });
+    routes.on(node, |node, GetCatalog(at)| async move {
+        step_aside(|| node.voting()?.lead()?.node.applier.applied().catalog_at(at))
+    });
     routes.on(node, |node, GetCheckpointState(lsn)| async move {
         let state = node.voting()?.lead()?.node.applier.applied().at_checkpoint.state.clone();
         match state.lsn().cmp(&lsn) {
@@ -182,7 +185,7 @@ impl Voting {
     }
 
     /// Marks silent members as down, aborts the stagings whose leases have run out, and hands over the leadership if
-    /// clients cannot reach this node.
+    /// clients cannot reach this node or its disk is slow.
     pub(super) async fn run_housekeeping(self: Arc<Self>) -> Result<()> {
         loop {
             sleep(self.settings.report_interval / 2).await;
@@ -210,6 +213,7 @@ impl Voting {
             if !better_placed.is_empty() {
                 self.hand_over(|name| better_placed.contains(name)).await;
             }
+            self.hand_over_if_disk_is_slow(lead.leadership.term).await;
         }
     }
 }

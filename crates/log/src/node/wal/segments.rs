@@ -326,6 +326,7 @@ mod tests {
     use crate::compression::Compression;
     use crate::node::raft::{Stamped, log_id};
     use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader};
+    use crate::record::RowForm;
     use crate::{CommitRequest, Ddl, Op, StateMachine, Step};
 
     /// Takes an entry all the way from the disk to its rows, as a log node and then a delta node do.
@@ -355,7 +356,9 @@ mod tests {
             let EntryPayload::Normal(Stamped { at, proposal, .. }) = entry.payload else { return };
             let proposal = Proposal { header: silt_fuzz::reseal(&proposal.header).into(), ..proposal };
             let Ok(header) = proposal.header() else { return };
-            let Ok(record) = proposal.record(state.lsn(), at, &state.clone().decide(header).1) else { return };
+            let Ok(record) = proposal.record(state.lsn(), at, &state.clone().decide(header).1, RowForm::Rows) else {
+                return;
+            };
             for step in &record.steps {
                 let Step::Write(batch) = step else { continue };
                 for (_, change) in batch.iter().map_while(Result::ok) {

@@ -83,6 +83,32 @@ fn a_load_loses_to_any_change_of_its_table() {
 }
 
 #[test]
+fn an_append_keeps_the_files_of_its_table_and_lets_no_job_change_them() {
+    for is_folded_meanwhile in [false, true] {
+        let mut script = Script::new();
+        ["a", "b"].into_iter().for_each(|name| delta_node(&mut script, name));
+        let old = script.rewrite(true, &[]);
+        let bulk = BulkLoad { empty_at: script.state.lsn(), schema: SchemaVersion::ZERO, tablets: 1 };
+        let load = script.state.catalog().next.job;
+        script
+            .propose(Maintenance::Load(LoadCommand::BeginAppend { table: T, coordinator: "q".into(), bulk }))
+            .unwrap();
+        let new = FileId { job: load, serial: 0 };
+        assert!(announce(&mut script, load, new, HashRange::ALL) && script.begin(false, &[old]).is_none());
+        script.propose(Maintenance::Load(LoadCommand::Place { load })).unwrap();
+        if is_folded_meanwhile {
+            script.rewrite(true, &[old]);
+            assert_eq!(commit(&mut script, load), "40001");
+            continue;
+        }
+        assert_eq!(commit(&mut script, load), "ok");
+        let catalog = script.state.catalog();
+        assert_eq!(Vec::from_iter(catalog.files_of(T).map(|file| file.id)), [old, new]);
+        assert!(catalog.retired.is_empty() && catalog.tables[&T].emptied_at.is_none());
+    }
+}
+
+#[test]
 fn an_open_load_holds_back_neither_the_horizon_nor_a_checkpoint() {
     let (mut script, load) = prepared();
     script.propose(Maintenance::BeginCheckpoint).unwrap();

@@ -36,6 +36,12 @@ const MAX_COPIED_DOMAINS: usize = 4;
 pub(super) struct FreshNames(Cell<usize>);
 
 impl FreshNames {
+    /// Makes none of these, whatever an earlier pass has made.
+    pub fn after<'a>(taken: impl Iterator<Item = &'a str>) -> Self {
+        let number = |name: &str| name.strip_prefix("__")?.rsplit_once(' ')?.1.parse::<u32>().ok();
+        Self(Cell::new(taken.filter_map(number).max().unwrap_or(0) as usize))
+    }
+
     pub fn fresh(&self, purpose: &str) -> String {
         self.0.update(|count| count + 1);
         format!("__{purpose} {}", self.0.get())

@@ -30,18 +30,18 @@ use datafusion::functions_aggregate::expr_fn::{count, first_value};
 use datafusion::logical_expr::expr::{Case, SetQuantifier};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder,
-    Operator, binary_expr, lit, not, when,
+    BinaryExpr, Distinct, DistinctOn, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, LogicalPlan,
+    LogicalPlanBuilder, Operator, binary_expr, lit, not, when,
 };
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::limits::ONLY_ROW;
 use silt_sql::plan_walk::Walk;
+use silt_syntax::checks::allow;
 
 use self::domain::{Domain, FreshNames, column, columns_of, filtered, has_rows, joined, projected, relabelled};
 pub(super) use self::domain::{is_repeatable_step, reads_work_table};
 pub(super) use self::references::{MarksLateral, is_correlated};
 use self::references::{as_lateral, as_outer, subquery_in};
-use super::checks::allow;
 use super::rewrite::each_root;
 
 pub(super) fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -403,4 +403,12 @@ fn has_work(plan: &LogicalPlan) -> bool {
     has_own
         || plan.inputs().into_iter().any(has_work)
         || references::subqueries_of(plan).iter().any(|expr| subquery_in(expr).is_some_and(|it| has_work(&it.subquery)))
+}
+
+/// For a `DISTINCT ON` whose subqueries have been unnested.
+pub(super) fn distinct_on_as_window(on: DistinctOn) -> Result<LogicalPlan> {
+    let names = FreshNames::after(
+        on.input.schema().fields().iter().chain(on.schema.fields()).map(|field| field.name().as_str()),
+    );
+    push::distinct_on_as_window(on, &names)
 }

@@ -1,7 +1,7 @@
 //! An optimised plan with placeholders for its values, and stand-ins for its tables.
 
 use std::any::Any;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -13,10 +13,8 @@ use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{
     Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, TableScan, Volatility, lit,
 };
-use silt_core::catalog::{Catalog, Relation};
-use silt_core::names::WrittenName;
-use silt_core::{RelationName, Schema, TableId};
-use silt_exec::kept_plans::{Kept, Layouts, PlanWeight, StandIn};
+use silt_core::TableId;
+use silt_core::catalog::Catalog;
 use silt_exec::materialized::Materialized;
 use silt_exec::settings::QuerySettings;
 use silt_exec::shortcut::constant_row;
@@ -24,14 +22,16 @@ use silt_matching::SubtotalsTable;
 use silt_scan::leaf::{OneRow, OneRowPlan, SiltTable};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::plan_walk::{Walk, WalkPlan};
-use silt_sql::types::TimeZone;
 
 use super::derived::{DerivedKind, DerivedPlans};
-use super::shape::{QueryShape, ValueSpelling};
+use super::kept_plans::{Kept, Layouts, PlanWeight, StandIn};
+use super::resolved::ResolvedNames;
+use super::shape::{QueryShape, ValueSpelling, exact_value};
 use crate::planner::parameter_places::index_in;
+use crate::planner::session_values::{SessionValue, SessionValues};
 use crate::planner::{Relations, analyse};
 use crate::planner::{optimise, stoppable};
-use crate::request::ResultColumn;
+use crate::request::{QueryScope, ResultColumn};
 use crate::rights::RelationRead;
 
 pub(crate) struct GenericPlan {
@@ -41,12 +41,10 @@ pub(crate) struct GenericPlan {
     pub reads: BTreeSet<RelationRead>,
     /// The type of each placeholder.
     pub(super) types: Vec<DataType>,
-    /// The relation that each name in the query's text meant. The plan is valid while this field and the next two are.
-    written: BTreeMap<WrittenName, RelationName>,
-    /// Every table and view that the query reads, those behind its views included.
-    names: Vec<(RelationName, Relation)>,
-    /// The columns that each of those tables had.
-    schemas: Vec<(TableId, Arc<Schema>)>,
+    /// What its policies ask of the session. Their placeholders come after the query's own.
+    session_values: Vec<SessionValue>,
+    /// The plan is valid while these mean the same.
+    names: ResolvedNames,
     pub(super) layouts: Layouts,
     pub derived: DerivedPlans<Self>,
     pub(super) weight: PlanWeight,
@@ -73,14 +71,18 @@ impl GenericPlan {
     /// Plans and optimises a shape. Returns `None` if the plan would depend on anything besides the shape and the catalog.
     pub fn make(shape: &QueryShape, relations: Relations<'_>) -> Option<Self> {
         let query = shape.query()?;
+        let mut spellings = shape.key.spellings.clone();
+        relations.session_values.replace(Some(SessionValues { earlier: spellings.len(), taken: Vec::new() }));
         let (plan, columns) = stoppable(|| analyse(relations.plan(query)?, &relations)).ok()?;
         let state = relations.state;
-        let types = types_of_placeholders(&plan, &shape.key.spellings)?;
+        let session_values = relations.session_values.take()?.taken;
+        spellings.extend(session_values.iter().map(|_| ValueSpelling::Quoted));
+        let types = types_of_placeholders(&plan, &spellings)?;
         if relations.depends_on_session() || !is_reusable(&plan).ok()? {
             return None;
         }
         let plan = optimise(plan, state).ok()?;
-        Self::of_optimised(plan, columns, types, &relations)
+        Some(Self { session_values, ..Self::of_optimised(plan, columns, types, &relations)? })
     }
 
     /// Optimises the plan of a query that has no placeholders, if that depends on nothing but its text and the catalog.
@@ -108,23 +110,17 @@ impl GenericPlan {
         let catalog = relations.catalog();
         let plan = rewrite(plan, |table| SiltTable::from_provider(table).map(StandIn::for_table), |_| None).ok()?;
 
-        let meaning = |name: &RelationName| Some((name.clone(), catalog?.names.get(name)?.clone()));
-        let names: Vec<_> = relations.named().all.iter().map(meaning).collect::<Option<_>>()?;
-        let schemas = names.iter().filter_map(|(name, _)| catalog?.table_named(name));
-        let schemas = schemas.map(|table| (table.id, table.schema.clone())).collect();
         let named = relations.named();
-        // A view that has been replaced lives on here.
-        let text_bytes = |relation: &Relation| if let Relation::View(view) = relation { view.query.len() } else { 0 };
+        let names = ResolvedNames::of(&named, catalog)?;
         Some(Self {
-            weight: PlanWeight::of(&plan, names.iter().map(|(_, relation)| text_bytes(relation)).sum()).ok()?,
+            weight: PlanWeight::of(&plan, names.bytes_of_views()).ok()?,
             one_row: OneRowPlan::read(&plan, |scan| catalog?.tables.get(&table_of_scan(scan)?).cloned()),
             plan,
             columns,
             reads: named.reads,
             types,
-            written: named.directly,
+            session_values: Vec::new(),
             names,
-            schemas,
             layouts: Layouts::default(),
             needs_snapshot: catalog.is_some(),
             has_taken_shortcut: AtomicBool::new(false),
@@ -142,16 +138,15 @@ impl GenericPlan {
         let make = || {
             let plan = plan()?;
             let types = self.types.iter().cloned().chain(more.iter().map(ScalarValue::data_type)).collect();
-            let (columns, reads, written, names, schemas, layouts) = Default::default();
+            let (columns, reads, names, layouts) = Default::default();
             Some(Self {
                 weight: self.weight.derive(&plan).ok()?,
                 plan,
                 columns,
                 reads,
                 types,
-                written,
+                session_values: Vec::new(),
                 names,
-                schemas,
                 layouts,
                 needs_snapshot: true,
                 one_row: None,
@@ -183,10 +178,7 @@ impl GenericPlan {
 
     /// Whether the plan is still valid for a session with these settings, under this catalog.
     pub fn holds_in(&self, catalog: &Catalog, settings: &QuerySettings) -> bool {
-        let find = |written| settings.search_path.find(catalog, settings.role, written);
-        self.written.iter().all(|(written, meant)| find(written).is_ok_and(|found| found.as_ref() == Some(meant)))
-            && self.names.iter().all(|(name, relation)| catalog.names.get(name) == Some(relation))
-            && self.schemas.iter().all(|(id, schema)| catalog.tables.get(id).is_some_and(|it| it.schema == *schema))
+        self.names.hold_in(catalog, settings)
     }
 
     /// Fills in one query's values, and its snapshot's tables. The plan must be [valid](Self::holds_in) under that snapshot's
@@ -194,25 +186,33 @@ impl GenericPlan {
     pub fn bind(
         self: Arc<Self>,
         shape: &QueryShape,
-        zone: &TimeZone,
+        settings: &QuerySettings,
         reader: &TableReader,
-        snapshot: &ReadSnapshot,
+        scope: &QueryScope,
     ) -> Option<BoundPlan> {
-        let values = shape.values(&self.types, zone)?;
-        self.bind_values(values, reader, snapshot)
+        let values = self.values(shape, settings, scope)?;
+        self.bind_values(values, reader, &scope.snapshot)
+    }
+
+    fn values(&self, shape: &QueryShape, settings: &QuerySettings, scope: &QueryScope) -> Option<Vec<ScalarValue>> {
+        let mut values = shape.values(&self.types, &settings.time_zone)?;
+        for value in &self.session_values {
+            values.push(exact_value(value.text(settings, scope)?, &self.types[values.len()], &settings.time_zone)?);
+        }
+        Some(values)
     }
 
     /// The look-up that [`Self::bind`] would come to, if the plan is for one row by its key. A plan of a text has no shape.
     pub fn one_row(
         &self,
         shape: Option<&QueryShape>,
-        zone: &TimeZone,
+        settings: &QuerySettings,
         reader: &TableReader,
-        snapshot: &ReadSnapshot,
+        scope: &QueryScope,
     ) -> Option<OneRow> {
         let plan = self.one_row.as_ref()?;
-        let values = shape.map_or(Some(Vec::new()), |shape| shape.values(&self.types, zone))?;
-        plan.bind(|expr| values.get(placeholder(expr)?), reader, snapshot)
+        let values = shape.map_or(Some(Vec::new()), |shape| self.values(shape, settings, scope))?;
+        plan.bind(|expr| values.get(placeholder(expr)?), reader, &scope.snapshot)
     }
 
     /// As [`Self::bind`], with a value for each placeholder.

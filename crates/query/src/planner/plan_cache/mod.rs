@@ -17,8 +17,12 @@
 //! `force_custom_plan` gives the plans that these are tested against.
 
 mod derived;
+mod kept_plans;
+mod kept_types;
 mod logical;
 mod physical;
+mod readers;
+mod resolved;
 mod shape;
 
 use std::hash::{BuildHasher, Hash};
@@ -26,13 +30,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::UnitWeighter;
-use silt_exec::kept_plans::{FixedHasher, Kept, KeptPlans};
 use silt_exec::settings::{PlanCacheMode, QuerySettings};
 use silt_sql::types::Parameter;
 use tokio::time::Instant;
 
 pub(crate) use self::derived::DerivedKind;
+use self::kept_plans::{FixedHasher, Kept, KeptPlans};
+use self::kept_types::KeptTypes;
 pub(crate) use self::logical::{BoundPlan, GenericPlan, table_of_scan, with_values};
+pub(crate) use self::readers::{ReaderClass, ReaderClasses};
 pub(crate) use self::shape::{QueryShape, QueryText};
 use self::shape::{ShapeKey, ShapeTemplate};
 
@@ -55,6 +61,8 @@ fn cache_of<K: Eq + Hash, V: Clone>(entries: usize) -> RepeatableCache<K, V> {
 pub(crate) struct PlanCache {
     plans: KeptPlans<Arc<ShapeKey>, CachedPlan>,
     plans_of_texts: KeptPlans<QueryText, Arc<GenericPlan>>,
+    pub types: KeptTypes,
+    pub readers: ReaderClasses,
     seen: RepeatableCache<u64, ()>,
     /// Those of the texts that have parameters, which are likely to come again.
     templates: RepeatableCache<String, Arc<ShapeTemplate>>,
@@ -82,22 +90,30 @@ impl PlanCache {
     pub fn new(bytes: u64) -> Self {
         Self {
             plans: KeptPlans::new(MOST_PLANS, bytes / 3 * 2),
-            plans_of_texts: KeptPlans::new(MOST_PLANS_OF_TEXTS, bytes / 3),
+            plans_of_texts: KeptPlans::new(MOST_PLANS_OF_TEXTS, bytes / 3 - bytes / 32),
+            types: KeptTypes::new(bytes / 32),
+            readers: ReaderClasses::default(),
             seen: cache_of(MOST_SHAPES_SEEN),
             templates: cache_of(MOST_TEMPLATES),
         }
     }
 
-    pub fn shape_of(&self, sql: &str, parameters: &[Parameter], settings: &QuerySettings) -> Option<QueryShape> {
+    pub fn shape_of(
+        &self,
+        sql: &str,
+        parameters: &[Parameter],
+        settings: &QuerySettings,
+        reader: ReaderClass,
+    ) -> Option<QueryShape> {
         if parameters.is_empty() || sql.len() > MOST_TEMPLATE_TEXT_BYTES {
-            return ShapeTemplate::of(sql)?.with(parameters, settings);
+            return ShapeTemplate::of(sql)?.with(parameters, settings, reader);
         }
         if let Some(template) = self.templates.get(sql) {
-            return template.with(parameters, settings);
+            return template.with(parameters, settings, reader);
         }
         let template = Arc::new(ShapeTemplate::of(sql)?);
         self.templates.insert(sql.to_owned(), template.clone());
-        template.with(parameters, settings)
+        template.with(parameters, settings, reader)
     }
 
     /// Returns `None` if the query should be planned in the ordinary way: its shape is new, or cannot have a generic plan.

@@ -29,13 +29,13 @@ use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMerge
 use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use itertools::Itertools;
 use silt_core::TableId;
-use silt_exec::kept_plans::{Sizes, StandIn};
 use silt_exec::runtime::sessions::QuerySession;
 use silt_matching::{SubtotalsExec, SubtotalsTable};
 use silt_scan::known_order::KnownOrderExec;
 use silt_scan::leaf::{Parallelism, ScanExec, SiltTable};
 use silt_sql::plan_walk::Walk;
 
+use super::kept_plans::{Sizes, StandIn};
 use super::logical::{BoundPlan, rewrite, table_of_scan};
 use crate::Plan;
 
@@ -56,7 +56,7 @@ impl BoundPlan {
         let has_join = scans.len() + self.subtotals.len() > 1;
         let size = |scan: &Plan| {
             let spec = as_scan(scan).spec();
-            (spec.partitions, spec.expected_rows.unwrap_or(spec.rows_visited()).checked_ilog(4).filter(|_| has_join))
+            (spec.partitions, spec.expected_rows.unwrap_or(spec.live_rows()).checked_ilog(4).filter(|_| has_join))
         };
         let subtotals = self.subtotals.iter().map(|it| (1, it.row_count().checked_ilog(4).filter(|_| has_join)));
         let layouts = &self.generic.layouts.0;

@@ -2,10 +2,11 @@
 //!
 //! This only guesses, from the tokens on either side. Whether they are such literals is decided on the plan.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use chrono::NaiveDate;
 use datafusion::arrow::array::{ArrayRef, StringArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -13,15 +14,15 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 use silt_core::{ColumnType, Numeric};
-use silt_exec::kept_plans::{FixedHasher, Kept};
 use silt_exec::settings::QuerySettings;
 use silt_part::arrow_type;
 use silt_sql::types::{Parameter, PgType, TimeZone, convert};
+use silt_syntax::tree::parse::{parse_tokens, tokens};
 
-use crate::planner::parameter_first_types::may_be_open_time;
+use super::kept_plans::{FixedHasher, Kept};
+use super::readers::ReaderClass;
 use crate::planner::parameter_places::index_in;
 use crate::planner::parameters::is_text;
-use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
 
 const MOST_TEXT_BYTES: usize = 8 << 10;
@@ -32,14 +33,16 @@ pub(crate) struct QueryText {
     sql: String,
     zone: String,
     search_path: Arc<[String]>,
+    reader: ReaderClass,
 }
 
 impl QueryText {
-    pub fn of(sql: &str, parameters: &[Parameter], settings: &QuerySettings) -> Option<Self> {
+    pub fn of(sql: &str, parameters: &[Parameter], settings: &QuerySettings, reader: ReaderClass) -> Option<Self> {
         (sql.len() <= MOST_TEXT_BYTES && parameters.is_empty()).then(|| Self {
             sql: sql.to_owned(),
             zone: settings.time_zone.spelled(),
             search_path: Arc::clone(&settings.search_path.listed),
+            reader,
         })
     }
 }
@@ -54,6 +57,8 @@ pub(crate) struct QueryShape {
     pub(super) key: Arc<ShapeKey>,
     /// The text of `$1`, `$2` and so on.
     literals: Vec<String>,
+    /// Each later placeholder of an untyped parameter, after its first.
+    repeats: Vec<(usize, usize)>,
 }
 
 /// Everything that a generic plan depends on, except the catalog.
@@ -65,6 +70,7 @@ pub(super) struct ShapeKey {
     /// A plan is checked against the present meaning of its names in any case. This only keeps sessions whose names mean
     /// different tables from replacing each other's plans.
     search_path: Arc<[String]>,
+    reader: ReaderClass,
 }
 
 impl Kept for ShapeKey {
@@ -183,17 +189,19 @@ impl ShapeTemplate {
         Some(Self { tokens: Arc::new(HashedTokens { hash, tokens }), operands })
     }
 
-    pub fn with(&self, parameters: &[Parameter], settings: &QuerySettings) -> Option<QueryShape> {
+    pub fn with(&self, parameters: &[Parameter], settings: &QuerySettings, reader: ReaderClass) -> Option<QueryShape> {
         let zone = &settings.time_zone;
-        let mut open_parameters = BTreeSet::new();
-        let spell = |operand: &Operand| match *operand {
+        let (mut firsts, mut repeats) = (BTreeMap::new(), Vec::new());
+        let spell = |(place, operand): (usize, &Operand)| match *operand {
             Operand::Literal(spelling, ref text) => Some((spelling, text.clone())),
             Operand::Parameter(index) => {
                 let parameter = parameters.get(index)?;
-                // Each place would read it in its own way, though it must have one type.
-                if (may_be_open_time(parameter) || parameter.has_open_spaces()) && !open_parameters.insert(index) {
+                let first = if parameter.is_open() { *firsts.entry(index).or_insert(place) } else { place };
+                // Each place would read its spaces in its own way, though it must have one type.
+                if first != place && parameter.has_open_spaces() {
                     return None;
                 }
+                repeats.extend((first != place && parameter.is_untyped()).then_some((first, place)));
                 if parameter.has_significant_spaces() || parameter.is_regclass {
                     return None;
                 }
@@ -201,10 +209,10 @@ impl ShapeTemplate {
                 Some((ValueSpelling::of_parameter(parameter.ty, &text)?, text))
             }
         };
-        let (spellings, literals) = self.operands.iter().map(spell).collect::<Option<_>>()?;
+        let (spellings, literals) = self.operands.iter().enumerate().map(spell).collect::<Option<_>>()?;
         let search_path = Arc::clone(&settings.search_path.listed);
-        let key = ShapeKey { tokens: self.tokens.clone(), spellings, zone: zone.spelled(), search_path };
-        Some(QueryShape { key: Arc::new(key), literals })
+        let key = ShapeKey { tokens: self.tokens.clone(), spellings, zone: zone.spelled(), search_path, reader };
+        Some(QueryShape { key: Arc::new(key), literals, repeats })
     }
 }
 
@@ -218,22 +226,36 @@ impl QueryShape {
 
     /// Converts the query's literals to the types of their columns. Returns `None` if that would change the value of any.
     pub(super) fn values(&self, types: &[DataType], zone: &TimeZone) -> Option<Vec<ScalarValue>> {
-        let value = |(text, ty): (&String, &DataType)| match ty {
-            DataType::Utf8View => Some(ScalarValue::Utf8View(Some(text.clone()))),
-            DataType::Decimal128(_, scale)
-                if i64::from(Numeric::parse(text.as_bytes()).ok()?.scale()) > i64::from(*scale) =>
-            {
-                None
-            }
-            _ if ty.is_integer() && !text.bytes().all(|digit| digit.is_ascii_digit()) => None,
-            DataType::Int32 => Some(ScalarValue::Int32(Some(text.parse().ok()?))),
-            DataType::Int64 => Some(ScalarValue::Int64(Some(text.parse().ok()?))),
-            _ => {
-                let text: ArrayRef = Arc::new(StringArray::from_iter_values([text]));
-                ScalarValue::try_from_array(&convert::cast(&text, ty, zone).ok()?, 0).ok()
-            }
+        // A parameter has the type of its first place. A later one may read it by itself only if that gives the same value.
+        let is_read_alike = |&(first, later): &(usize, usize)| {
+            let (pair, text) = ([&types[first], &types[later]], &self.literals[first]);
+            pair[0] == pair[1]
+                || pair.iter().all(|ty| ty.is_integer())
+                || pair.iter().all(|ty| ty.is_temporal()) && text.parse::<NaiveDate>().is_ok()
         };
-        self.literals.iter().zip(types).map(value).collect()
+        if !self.repeats.iter().all(is_read_alike) {
+            return None;
+        }
+        self.literals.iter().zip(types).map(|(text, ty)| exact_value(text, ty, zone)).collect()
+    }
+}
+
+/// A literal as a value of its column's type, unless that would change it.
+pub(super) fn exact_value(text: &str, ty: &DataType, zone: &TimeZone) -> Option<ScalarValue> {
+    match ty {
+        DataType::Utf8View => Some(ScalarValue::Utf8View(Some(text.to_owned()))),
+        DataType::Decimal128(_, scale)
+            if i64::from(Numeric::parse(text.as_bytes()).ok()?.scale()) > i64::from(*scale) =>
+        {
+            None
+        }
+        _ if ty.is_integer() && !text.bytes().all(|digit| digit.is_ascii_digit()) => None,
+        DataType::Int32 => Some(ScalarValue::Int32(Some(text.parse().ok()?))),
+        DataType::Int64 => Some(ScalarValue::Int64(Some(text.parse().ok()?))),
+        _ => {
+            let text: ArrayRef = Arc::new(StringArray::from_iter_values([text]));
+            ScalarValue::try_from_array(&convert::cast(&text, ty, zone).ok()?, 0).ok()
+        }
     }
 }
 
@@ -283,7 +305,8 @@ mod tests {
     use super::*;
 
     fn shown(sql: &str) -> String {
-        let shape = ShapeTemplate::of(sql).unwrap().with(&[], &QuerySettings::default()).unwrap();
+        let shape =
+            ShapeTemplate::of(sql).unwrap().with(&[], &QuerySettings::default(), ReaderClass::default()).unwrap();
         format!("{} with {}", shape.key.tokens.tokens.iter().join(""), shape.literals.join(" "))
     }
 
@@ -298,7 +321,10 @@ mod tests {
             "SELECT   f(2, 3) FROM t WHERE a BETWEEN $1 AND $2 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8 with 4 5"
         );
         assert!(
-            ShapeTemplate::of("SELECT a FROM t WHERE b = $1").unwrap().with(&[], &QuerySettings::default()).is_none()
+            ShapeTemplate::of("SELECT a FROM t WHERE b = $1")
+                .unwrap()
+                .with(&[], &QuerySettings::default(), ReaderClass::default())
+                .is_none()
         );
     }
 }

@@ -10,9 +10,8 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuil
 use itertools::Itertools;
 use silt_sql::functions::casts::TYPED_CASE;
 use silt_sql::types::NUMERIC;
-
-use crate::planner::dialect::quoted_cells;
-use crate::planner::numbers::{innermost, share_a_scale, with_innermost};
+use silt_syntax::dialect::quoted_cells;
+use silt_syntax::numbers::{innermost, share_a_scale, with_innermost};
 
 /// The cell, with the type of a decimal if it is a plain `NUMERIC`.
 pub(super) fn disguised(cell: Expr, schema: &DFSchema) -> Result<Expr> {

@@ -87,6 +87,7 @@ fn compare<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result
 pub(super) fn common_column_type(sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> Result<TextType> {
     let typed = sides.iter().filter(|(schema, _)| !schema.field(index).data_type().is_null());
     let types: Vec<_> = typed.map(|(_, types)| types[index]).collect();
+    padding::refuse_name_beside_char(types.iter().copied())?;
     match types[..] {
         [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
         _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal("UNION")),
@@ -150,7 +151,7 @@ pub(super) fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) 
     use Operator::*;
     let each = types.iter().copied();
     let by_name = |name: &str| match name {
-        "array_agg" | "any_value" | "first_value" | "last_value" | "nth_value" => Ok(types[0]),
+        "array_agg" | "any_value" | "first_in_order" | "first_value" | "last_value" | "nth_value" => Ok(types[0]),
         "count" | "grouping" => Ok(None),
         // The JSON is only a key to sort or partition by.
         _ if !is_json(types[0]) => Ok(None),
@@ -189,7 +190,7 @@ pub(super) fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) 
             let wanted = match to {
                 _ if to.is_string() || to.is_nested() => return Ok(None),
                 DataType::Boolean if types[0] == Some(Nominal::Jsonb) => "boolean",
-                _ if crate::planner::numbers::is_number(to) && types[0] == Some(Nominal::Jsonb) => "number",
+                _ if silt_syntax::numbers::is_number(to) && types[0] == Some(Nominal::Jsonb) => "number",
                 _ => return Err(refusal("this cast")),
             };
             let scalar = listed_call("jsonb_of_type", vec![std::mem::take(&mut explicit.expr), lit(wanted)]);

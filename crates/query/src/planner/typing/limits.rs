@@ -29,7 +29,7 @@ pub(crate) fn resolve_counts(node: LogicalPlan) -> Result<LogicalPlan> {
 
 fn as_bigint(count: Expr) -> Result<Expr> {
     let nothing = DFSchema::empty();
-    let is_countable = |ty: DataType| crate::planner::numbers::is_number(&ty) || ty.is_string() || ty.is_null();
+    let is_countable = |ty: DataType| silt_syntax::numbers::is_number(&ty) || ty.is_string() || ty.is_null();
     if matches!(count, Expr::Literal(ScalarValue::Int64(_), _)) || !count.get_type(&nothing).is_ok_and(is_countable) {
         return Ok(count);
     }

@@ -14,10 +14,10 @@ use silt_core::{Error, Result};
 use silt_sql::functions::casts::NAMED_CAST;
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::walk_expressions_mut;
+use silt_syntax::tree::columns::StringType;
+use silt_syntax::tree::syntax::{MERGED_MARK, WIDER_MARK, arguments, quoted};
 
 use super::nominal::{Nominal, TextType};
-use crate::planner::tree::columns::StringType;
-use crate::planner::tree::syntax::{MERGED_MARK, WIDER_MARK, arguments, quoted};
 
 /// Two strings of one name that a join equates, left and right.
 pub(crate) struct JoinedStrings {

@@ -30,17 +30,17 @@ use silt_sql::functions::casts::{NAMED_CAST, TYPED_CASE};
 use silt_sql::functions::numeric::NUMERIC_NEG;
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{BaseType, NUMERIC, PgType, declared};
-
-use super::targets::{Use, quoted, target, with_quoted_numbers};
-use super::{calls, cells, keys, pairs, sides, zero_sums};
-use crate::planner::checks::listed;
-use crate::planner::dialect::collectors;
-use crate::planner::numbers::{self, MaxDigits, innermost, is_exact, is_number, with_innermost};
-use crate::planner::rewrite;
-use crate::planner::tree::syntax::{
+use silt_syntax::checks::listed;
+use silt_syntax::dialect::collectors;
+use silt_syntax::numbers::{self, MaxDigits, innermost, is_exact, is_number, with_innermost};
+use silt_syntax::tree::syntax::{
     CELL_MARK, ELEMENT_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, POSITIVE_MARK, ROUND_MARK,
     TERM_MARK, WIDER_MARK, is_mark, last_name,
 };
+
+use super::targets::{Use, quoted, target, with_quoted_numbers};
+use super::{calls, cells, keys, pairs, sides, zero_sums};
+use crate::planner::rewrite;
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, copies, correlated, grouping, scalar_nulls, structure, using};
 
@@ -339,7 +339,7 @@ fn settle_again(mut binary: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
     Ok(Expr::BinaryExpr(binary))
 }
 
-/// Adjusts an expression that was [marked](crate::planner::tree::syntax::mark), now that its operands have types.
+/// Adjusts an expression that was [marked](silt_syntax::tree::syntax::mark), now that its operands have types.
 fn adjust_marked(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Some(total) = zero_sums::as_decimals(&expr, schema)? {
         return Ok(total);

@@ -14,18 +14,19 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
+use datafusion::common::{DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::Operator::{self, *};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Projection, Subquery, cast, lit};
 use silt_sql::functions::bpchar;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::PgType;
+use silt_syntax::tree::syntax::PADDED_MARK;
 
 use super::nominal::Nominal;
 use super::pairs;
 use super::system_types::listed_call;
-use crate::planner::tree::syntax::PADDED_MARK;
+use crate::system::SystemType;
 
 pub(super) const BPCHAR: Nominal = Nominal::Char { max_chars: None };
 const VARCHAR: Nominal = Nominal::Varchar { max_chars: None };
@@ -172,6 +173,20 @@ pub(super) fn apply(
         _ if is_varchar(common) && !matches!(expr, Expr::Alias(_)) => Some(VARCHAR),
         _ => common,
     })
+}
+
+/// Whether its operands take a common type.
+pub(super) fn is_list(expr: &Expr) -> bool {
+    matches!(expr, Expr::Case(_) | Expr::InList(_))
+        || ["make_array", "coalesce", "nvl", "greatest", "least"].contains(&function_name(expr))
+}
+
+/// PostgreSQL makes a `name` of each value of such a list, and that keeps the spaces which a `CHAR` would lose.
+pub(super) fn refuse_name_beside_char(mut types: impl Iterator<Item = Option<Nominal>> + Clone) -> Result<()> {
+    if types.clone().any(is_char) && types.any(|ty| ty == Some(Nominal::System(SystemType::Name))) {
+        return not_impl_err!("a name and a CHAR cannot be in one list: cast one of them to text");
+    }
+    Ok(())
 }
 
 /// Takes a list [apart](pairs) if only some of its items are `CHAR`s, since spaces count beside the others. `types` are those of
@@ -376,7 +391,7 @@ fn role_of(expr: &Expr, index: usize, operands: &[StringOperand], is_printed: bo
         ("coalesce" | "nvl" | "make_array" | "array_append" | "array_prepend" | "array_cat", _) => Chosen,
         ("||", _) if operands.iter().any(|it| it.is_array) => Chosen,
         ("lag" | "lead", 0 | 2) => Chosen,
-        ("array_agg" | "any_value" | "first_value" | "last_value" | "nth_value", 0) => Chosen,
+        ("array_agg" | "any_value" | "first_in_order" | "first_value" | "last_value" | "nth_value", 0) => Chosen,
         ("array_subscript" | "array_part" | "array_flatten" | "array_repeat" | "or_empty_array", 0) => Chosen,
         ("named_cast" | "typed_case" | "rectangular", 0) => Chosen,
         _ => Text,

@@ -14,10 +14,10 @@ use datafusion::logical_expr::{
 };
 use silt_sql::plan_walk::Walk;
 use silt_sql::types::NUMERIC;
+use silt_syntax::checks::listed;
 
 use super::cells;
 use super::targets::{Use, quoted, target, with_quoted_numbers};
-use crate::planner::checks::listed;
 
 /// Gives the set operation that an item of `FROM` or a subquery stands for, if any, the types of all its sides.
 pub(crate) fn settle_item(item: LogicalPlan) -> Result<LogicalPlan> {

@@ -157,7 +157,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
             }
         }
         Expr::Case(mut case) => {
-            crate::planner::checks::constants::check_constant_results(&case)?;
+            silt_syntax::checks::constants::check_constant_results(&case)?;
             // DataFusion would make `AND`s and `OR`s of it, which guard nothing and repeat its conditions.
             if case.expr.is_none() && type_of(&case.when_then_expr[0].1, schema)? == DataType::Boolean {
                 let parts = case.when_then_expr.iter().flat_map(|(when, then)| [when, then]);

@@ -160,7 +160,7 @@ pub(super) fn apply(
         },
         Expr::AggregateFunction(call) => match call.func.name() {
             "array_agg" => of_items,
-            "min" | "max" | "any_value" => first,
+            "min" | "max" | "any_value" | "first_in_order" => first,
             _ => None,
         },
         Expr::WindowFunction(call) => {

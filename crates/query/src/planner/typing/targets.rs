@@ -7,8 +7,7 @@ use silt_core::ColumnType;
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 use silt_sql::types::{BaseType, NUMERIC, PgType};
-
-use crate::planner::numbers::{innermost, is_exact, is_numeric, share_a_scale, type_of_text, with_innermost};
+use silt_syntax::numbers::{innermost, is_exact, is_numeric, share_a_scale, type_of_text, with_innermost};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Use {

@@ -36,6 +36,7 @@ use silt_sql::functions::casts::{NAMED_CAST, TO_JSON, TO_JSONB};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::declared::column_type;
+use silt_syntax::tree::syntax::data_type;
 
 use super::json_rules::{by_signature, common_column_type, is_json, over_json, refusal, require, unify};
 use super::json_sides;
@@ -47,7 +48,6 @@ use super::nominal::{Nominal, TextType};
 use super::padding::{self, BPCHAR, RowLayouts};
 use super::system_types::{self, CatalogFunctions};
 use super::trimmed_fields::TrimmedFields;
-use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
 
 /// Rows in memory that have the columns of a table, such as those that a statement has just written.
@@ -233,6 +233,7 @@ impl Resolver<'_> {
                 let types: Vec<_> = in_order(0).collect();
                 let column = |index: usize| {
                     let types = types.iter().copied().skip(index).step_by(width);
+                    padding::refuse_name_beside_char(types.clone())?;
                     let cells = values.values.iter_mut().map(|row| &mut row[index]);
                     let string = padding::apply_to_cells(cells.zip(types.clone()).collect());
                     let cells = values.values.iter_mut().map(|row| &mut row[index]);
@@ -350,6 +351,9 @@ impl Resolver<'_> {
         });
         let mut expr = resolved?.data;
         (self.note)(&expr, &types);
+        if padding::is_list(&expr) {
+            padding::refuse_name_beside_char(types.iter().copied())?;
+        }
         padding::split_mixed_list(&mut expr, &mut types, schema)?;
         if let Some(ty) = SystemType::unmark(&mut expr) {
             return Ok((expr, Some(Nominal::System(ty))));
@@ -465,9 +469,12 @@ fn is_numbered(arguments: &[Expr]) -> bool {
     arguments.get(1).and_then(Expr::as_literal).is_some_and(|name| name.data_type().is_integer())
 }
 
-/// The type that a `named_cast` names, if it is a `VARCHAR`, a `CHAR` or a `NUMERIC(p,s)`.
+/// The type that a `named_cast` names, if it is a `name`, a `VARCHAR`, a `CHAR` or a `NUMERIC(p,s)`.
 fn declared_by_cast(arguments: &[Expr]) -> TextType {
     let name = arguments.get(1)?.as_literal()?.try_as_str()??;
+    if name == "name" {
+        return Some(Nominal::System(SystemType::Name));
+    }
     let (ty, is_array) = match data_type(name).ok()? {
         ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => (*item, true),
         ty => (ty, false),

@@ -10,8 +10,8 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, cast,
 use silt_sql::functions::decimal_keys::THRESHOLD;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::NUMERIC;
+use silt_syntax::numbers::MaxDigits;
 
-use crate::planner::numbers::MaxDigits;
 use crate::planner::rewrite;
 
 /// The node's operands must have been cast to their common types.

@@ -10,8 +10,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit, when};
 use itertools::Itertools;
 use silt_sql::types::NUMERIC;
-
-use crate::planner::numbers::written_integer;
+use silt_syntax::numbers::written_integer;
 
 /// What to compute in place of a call, if it is such a `sum` or `avg`.
 pub(super) fn as_decimals(call: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {

@@ -10,7 +10,8 @@
 //!                                                the view
 //! ```
 //!
-//! A barrier lasts for as long as the plan is logical. The physical rules compute nothing for more rows, so they need none.
+//! Only the logical optimiser moves expressions. A barrier over one table's rows is [released](release) after that, so that its scan can be
+//! narrowed by a join or become a look-up. Any other lasts for as long as the plan is logical.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -57,12 +58,32 @@ fn is_leakproof(condition: &Expr, schema: &DFSchema) -> bool {
     !may_fail(condition, schema) && condition.exists(|part| Ok(!is_plain(part))).is_ok_and(|has_other| !has_other)
 }
 
+/// Removes the barriers over single tables, from a plan that will not be optimised again.
+pub(crate) fn release(plan: LogicalPlan) -> Result<LogicalPlan> {
+    fn is_of_one_table(plan: &LogicalPlan) -> bool {
+        match plan {
+            LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
+                is_of_one_table(plan.inputs()[0])
+            }
+            _ => matches!(plan, LogicalPlan::TableScan(_)),
+        }
+    }
+    Ok(without(&plan, is_of_one_table)?.unwrap_or(plan))
+}
+
 /// A physical limit would send all the view's rows through one thread.
 pub(crate) fn removed(plan: &LogicalPlan) -> Result<Cow<'_, LogicalPlan>> {
+    Ok(without(plan, |_| true)?.map_or(Cow::Borrowed(plan), Cow::Owned))
+}
+
+/// `None` if the plan has no barrier.
+fn without(plan: &LogicalPlan, is_freed: fn(&LogicalPlan) -> bool) -> Result<Option<LogicalPlan>> {
     if !plan.exists(|node| Ok(behind(node).is_some()))? {
-        return Ok(Cow::Borrowed(plan));
+        return Ok(None);
     }
-    let remove =
-        |node| Ok(behind(&node).map(|it| LogicalPlan::clone(it)).map_or(Transformed::no(node), Transformed::yes));
-    Ok(Cow::Owned(plan.clone().transform_up(remove)?.data))
+    let remove = |node| {
+        let freed = behind(&node).filter(|view| is_freed(view)).map(|view| LogicalPlan::clone(view));
+        Ok(freed.map_or(Transformed::no(node), Transformed::yes))
+    };
+    Ok(Some(plan.clone().transform_up(remove)?.data))
 }

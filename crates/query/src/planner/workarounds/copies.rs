@@ -11,8 +11,7 @@ use datafusion::logical_expr::{Between, Case, Expr, ExprSchemable, lit, not};
 use silt_sql::functions::casts::{IS_BETWEEN, NAMED_CAST};
 use silt_sql::functions::lazy::LazyOperator;
 use silt_sql::plan_walk::Walk;
-
-use crate::planner::checks::growth::has_grown;
+use silt_syntax::checks::growth::has_grown;
 
 /// Its operands must have their final types, and must have been through here.
 pub(crate) fn hide_from_simplifier(expr: Expr, schema: &DFSchema) -> Expr {

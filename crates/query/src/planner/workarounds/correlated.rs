@@ -26,7 +26,6 @@ use datafusion::logical_expr::{
     binary_expr, cast, lit, not, when,
 };
 
-use crate::planner::numbers::{MaxDigits, compared_with_plain, is_numeric, share_a_decimal};
 use silt_exec::materialized::as_marked;
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, is_row_with_key};
 use silt_sql::functions::intervals::INTERVAL_KEY;
@@ -34,6 +33,7 @@ use silt_sql::functions::limits::ONLY_ROW;
 use silt_sql::functions::numeric::NUMERIC_KEY;
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::NUMERIC;
+use silt_syntax::numbers::{MaxDigits, compared_with_plain, is_numeric, share_a_decimal};
 
 const ITEM: &str = "__item";
 const TOTAL: &str = "__total";

@@ -14,8 +14,7 @@ use datafusion::logical_expr::{Distinct, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{TableAlias, TableFactor};
 use silt_sql::plan_walk::Walk;
-
-use crate::planner::tree::syntax::quoted;
+use silt_syntax::tree::syntax::quoted;
 
 /// The alias of an item that has been handed back to DataFusion, which offers it to us again. No client can write it.
 const HANDED_BACK: &str = "\0";

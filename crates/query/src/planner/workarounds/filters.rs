@@ -28,11 +28,10 @@ use silt_sql::functions::casts::PG_CAST;
 use silt_sql::functions::numeric::NUMERIC_KEY;
 use silt_sql::types::NUMERIC;
 
-use crate::planner::numbers::is_exact;
 use silt_sql::functions::extremes::SIGNED_KEY;
 use silt_sql::plan_walk::Walk;
-
-use crate::planner::checks::growth;
+use silt_syntax::checks::growth;
+use silt_syntax::numbers::is_exact;
 
 pub(super) fn push_down(
     rule: &dyn OptimizerRule,

@@ -22,9 +22,9 @@ use silt_sql::functions::decimal_keys::{RANGE_KEY, RANGE_KEY_SCALE};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{BaseType, NUMERIC, PgType, TimeZone, convert};
 use silt_sql::walk::walk_mut;
+use silt_syntax::tree::syntax::{number, string_in};
 
 use crate::planner::rewrite::each_expr;
-use crate::planner::tree::syntax::{number, string_in};
 
 /// No two `INT`s are further apart than this.
 const MAX_INT_DISTANCE: i64 = 1 << 32;
@@ -52,6 +52,10 @@ fn text_of(offset: &ast::Expr) -> Option<String> {
         ast::Expr::Value(value) if let Value::Number(digits, _) = &value.value => Some(digits.clone()),
         ast::Expr::Nested(inner) => text_of(inner),
         ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => Some(format!("-{}", text_of(expr)?)),
+        ast::Expr::Cast { expr, data_type: ast::DataType::DoublePrecision, .. } => text_of(expr),
+        ast::Expr::Cast { expr, data_type: ast::DataType::Real, .. } => {
+            Some(f64::from(text_of(expr)?.trim().parse::<f32>().ok()?).to_string())
+        }
         ast::Expr::Cast { expr, data_type, .. } if is_exact(data_type) => {
             let name = data_type.to_string().to_lowercase();
             text_of(expr).filter(|text| !name.contains("int") || name == "interval" || text.parse::<i64>().is_ok())

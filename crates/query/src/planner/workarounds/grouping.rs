@@ -20,17 +20,17 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::declared::column_type;
 use silt_sql::walk::{Tree, walk_expressions, walk_expressions_mut, walk_mut};
-
-use super::lookalike_keys;
-use crate::planner::dialect::collectors;
-use crate::planner::dialect::result_names::is_column_named;
-use crate::planner::rewrite::each_expr;
-use crate::planner::tree::names;
-use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{
+use silt_syntax::dialect::collectors;
+use silt_syntax::dialect::result_names::is_column_named;
+use silt_syntax::tree::names;
+use silt_syntax::tree::parse::too_complex;
+use silt_syntax::tree::syntax::{
     LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, arguments, binary, call, flow, is_volatile, last_name, literal, name_of,
     number, outcome, quoted, take,
 };
+
+use super::lookalike_keys;
+use crate::planner::rewrite::each_expr;
 
 /// PostgreSQL's limit.
 const MAX_SETS: usize = 4096;
@@ -49,6 +49,11 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool) -> Result<()> {
 
         fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
             flow(respell(select, self.is_view).and_then(|()| resolve_distinct_on(select)))?;
+            flow(lookalike_keys::refuse_near_copies(select, &select.projection))?;
+            flow(select.having.iter().try_for_each(|having| lookalike_keys::refuse_near_copies(select, having)))?;
+            if let Some(Distinct::On(keys)) = &select.distinct {
+                flow(lookalike_keys::refuse_near_copies(select, keys))?;
+            }
             flow(refuse_windows(select, &select.projection))
         }
 
@@ -68,7 +73,7 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool) -> Result<()> {
             if let (Some(select), Some(order)) = (query.body.as_select(), &mut query.order_by)
                 && let OrderByKind::Expressions(keys) = &mut order.kind
             {
-                flow(refuse_windows(select, keys))?;
+                flow(refuse_windows(select, keys).and_then(|()| lookalike_keys::refuse_near_copies(select, keys)))?;
                 for constant in ConstantKey::all_of(select) {
                     // A bare number is a position.
                     for key in keys.iter_mut().filter(|key| literal(&key.expr).is_none()) {

@@ -9,9 +9,8 @@ use datafusion::sql::sqlparser::ast::{
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk;
-
-use crate::planner::tree::columns::NameLookup;
-use crate::planner::tree::syntax::{flow, last_name, outcome};
+use silt_syntax::tree::columns::NameLookup;
+use silt_syntax::tree::syntax::{flow, last_name, outcome};
 
 /// An earlier version may have stored a view whose join lacks its condition, and that view stays usable.
 pub(crate) fn check(query: &Query, is_view: bool, relations: &dyn NameLookup) -> Result<()> {

@@ -14,11 +14,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use silt_sql::walk::{Tree, walk_expressions_mut, walk_mut};
-
-use crate::planner::dialect::result_names::list_group_keys;
-use crate::planner::tree::columns::NameLookup;
-use crate::planner::tree::outlines::{outline, shape_of};
-use crate::planner::tree::syntax::{arguments, call, is_volatile, last_name, literal, name_of, number, take};
+use silt_syntax::dialect::result_names::list_group_keys;
+use silt_syntax::tree::columns::NameLookup;
+use silt_syntax::tree::outlines::{outline, shape_of};
+use silt_syntax::tree::syntax::{arguments, call, is_volatile, last_name, literal, name_of, number, take};
 
 pub(crate) fn tell_apart(query: &mut Query, relations: &dyn NameLookup) {
     let _ = walk_mut(query, &mut Numberer { relations, queries: Vec::new() });

@@ -5,7 +5,7 @@
 //!
 //! | workaround | tests |
 //! |---|---|
-//! | [`barriers`] | `tests/bugs/barriers.py` |
+//! | [`barriers`] | `tests/bugs/security/barriers.py` |
 //! | [`beside_sets`] | `computed_once.slt`, `sorted_sets.slt` |
 //! | [`case_types`], [`ignored`] | `structure.slt` |
 //! | [`correlated`], [`correlated_casts`] | `subqueries.slt`, `lookalike_keys.slt` |

@@ -26,9 +26,9 @@ use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::numeric::NUMERIC_KEY;
 use silt_sql::plan_walk::Walk;
 use silt_sql::types::NUMERIC;
+use silt_syntax::tree::syntax::MAX_COPIED_BYTES;
 
 use crate::planner::rewrite::each_expr;
-use crate::planner::tree::syntax::MAX_COPIED_BYTES;
 
 /// The order of a call, if it has none and its result depends on the order of its input.
 pub(crate) fn missing_order(expr: &mut Expr) -> Option<&mut Vec<SortExpr>> {

@@ -25,6 +25,7 @@ use silt_sql::plan_walk::Walk;
 
 use super::{conjuncts, limits, projections, recursive_union, requirements};
 use crate::Plan;
+use crate::planner::rewrites::absorb_divisions;
 
 type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 
@@ -33,7 +34,8 @@ pub(crate) fn rules() -> Vec<PhysicalRule> {
     // These move no limit, but would seem to, since a limit's place is a count of the operators above it.
     let test_in_turn = OwnRule("TestInTurn", |plan, _| plan.transform_up(conjuncts::test_in_turn).data());
     let drop_repeats = OwnRule("DropRepeats", |plan, _| plan.transform_up(recursive_union::drop_repeats).data());
-    vec![Arc::new(KeepingLimits(listed())), Arc::new(test_in_turn), Arc::new(drop_repeats)]
+    let quotients = OwnRule("AbsorbDivisions", absorb_divisions);
+    vec![Arc::new(KeepingLimits(listed())), Arc::new(quotients), Arc::new(test_in_turn), Arc::new(drop_repeats)]
 }
 
 /// The rules in their order, each with why it is trusted.

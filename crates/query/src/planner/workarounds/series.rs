@@ -10,8 +10,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlanBuilder, cast};
 use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor};
 use itertools::Itertools;
 use silt_sql::functions::signature::Type;
-
-use crate::planner::tree::syntax::last_name;
+use silt_syntax::tree::syntax::last_name;
 
 #[derive(Debug)]
 pub(crate) struct NamesSeries;

@@ -28,13 +28,12 @@ use itertools::Itertools;
 use silt_core::{Error, Result};
 use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::walk_mut;
-
-use crate::planner::tree::columns::{
+use silt_syntax::tree::columns::{
     MergedType, NameLookup, StringType, Visible, VisibleColumns, columns_before, label, merging,
 };
-use crate::planner::tree::names::repeated;
-use crate::planner::tree::scopes::Scopes;
-use crate::planner::tree::syntax::{flow, last_name, literal, name_of, number, outcome, quoted};
+use silt_syntax::tree::names::repeated;
+use silt_syntax::tree::scopes::Scopes;
+use silt_syntax::tree::syntax::{flow, last_name, literal, name_of, number, outcome, quoted};
 
 pub(crate) fn may_merge(query: &mut Query) -> bool {
     walk_mut(query, &mut FindsUsing).is_break()
@@ -129,7 +128,7 @@ pub(crate) fn spell_out(query: &mut Query, merged_type: MergedType, relations: &
     let mut columns = VisibleColumns::new(relations);
     columns.merged_type = merged_type;
     columns.spells_conditions = true;
-    let mut rewriter = UsingRewriter { columns, scopes: Scopes::new(), orders: Vec::new(), laterals: Vec::new() };
+    let mut rewriter = UsingRewriter { columns, scopes: Scopes::default(), orders: Vec::new(), laterals: Vec::new() };
     outcome(walk_mut(query, &mut rewriter))
 }
 

@@ -12,7 +12,7 @@
 //! cube                          game, country     the join, country = 'PT'
 //! ```
 //!
-//! `at >= …` is in neither. It is a [window](super::plan), and only blocks that lie wholly inside it are summarised.
+//! `at >= …` is in neither. It is a [window](super::window). A cube keeps the filters that have had the same values in all its queries.
 
 use std::sync::Arc;
 
@@ -27,6 +27,7 @@ use itertools::Itertools;
 use prost::Message;
 use silt_core::ColumnType;
 use silt_sql::plan_walk::Walk;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::ReusableAggregate;
 use super::measures::{Measures, stored_as};
@@ -86,17 +87,8 @@ impl SummaryDefinition {
             .position(|(expr, _)| expr.downcast_ref::<Column>().is_some_and(|it| it.index() == column))
     }
 
-    /// Expressions are spelt as they would be sent to a worker, which is known to lose nothing. Columns go by id and
-    /// type, so no `ALTER` can confuse two definitions, and it does not matter what else the query reads.
     fn spell(&self, ReusableAggregate { chain, time_zone, .. }: &ReusableAggregate) -> Option<Vec<u8>> {
-        let columns = &chain.scan().spec().columns;
-        let spell = |expr: &Expr| {
-            let by_id = |column: &Column| Arc::new(Column::new("", columns[column.index()].id.0 as usize)) as Expr;
-            let sent = substitute(expr, by_id).filter(is_timeless)?;
-            let sent = serialize_physical_expr(&sent, &DefaultPhysicalExtensionCodec {}).ok()?;
-            let used = columns_of(expr).sorted().map(|index| (columns[index].ty, &columns[index].backfill));
-            Some((sent.encode_to_vec(), used.collect_vec()))
-        };
+        let spell = |expr: &Expr| spelled(chain, expr);
         let spell_all = |all: &mut dyn Iterator<Item = &Expr>| all.map(spell).collect::<Option<Vec<_>>>();
         let mut kept = chain.clauses().zip(&self.roles).filter_map(|step| match step {
             (Clause::Filter(conjunct), StepRole::Kept) => Some(conjunct),
@@ -116,12 +108,32 @@ impl SummaryDefinition {
     }
 }
 
+/// An expression is spelt as it would be sent to a worker, which is known to lose nothing. Columns go by id and
+/// type, so no `ALTER` can confuse two definitions, and it does not matter what else the query reads.
+fn spelled(chain: &Chain, expr: &Expr) -> Option<Vec<u8>> {
+    let columns = &chain.scan().spec().columns;
+    let by_id = |column: &Column| Arc::new(Column::new("", columns[column.index()].id.0 as usize)) as Expr;
+    let sent = substitute(expr, by_id).filter(is_timeless)?;
+    let sent = serialize_physical_expr(&sent, &DefaultPhysicalExtensionCodec {}).ok()?;
+    let used = columns_of(expr).sorted().map(|index| (columns[index].ty, &columns[index].backfill));
+    postcard::to_stdvec(&(sent.encode_to_vec(), used.collect_vec())).ok()
+}
+
+/// For each step of the chain, a hash of it if it is a filter that a definition could keep.
+pub fn filter_hashes(ReusableAggregate { chain, .. }: &ReusableAggregate) -> Vec<Option<u64>> {
+    let hash = |clause| match clause {
+        Clause::Filter(conjunct) if is_of_scan(chain, conjunct) => spelled(chain, conjunct).map(|it| xxh3_64(&it)),
+        _ => None,
+    };
+    chain.clauses().map(hash).collect()
+}
+
 /// Whether it needs no joined table.
 pub fn is_of_scan(chain: &Chain, expr: &Expr) -> bool {
     columns_of(expr).all(|index| index < chain.scan().spec().columns.len())
 }
 
-fn columns_of(expr: &Expr) -> impl Iterator<Item = usize> + use<> {
+pub fn columns_of(expr: &Expr) -> impl Iterator<Item = usize> + use<> {
     collect_columns(expr).into_iter().map(|column| column.index())
 }
 

@@ -1,38 +1,49 @@
-//! Partial aggregates that are kept for each part and corrected by what has changed, so that a query which comes again
-//! costs what changed and not what is stored.
+//! Partial aggregates that each node keeps for its own share of a table, so that a query which comes again costs what changed
+//! and not what is stored.
 //!
 //! ```text
-//! blocks that the scan wants ─▶ plan ───┬▶ summary ± the rows that differ ─▶ filter, join, group ─┬▶ partial states
-//!                                       └▶ the rest are scanned as usual ─────────────────────────┘
+//!                 ┌▶ summary ± the rows that differ ─▶ filter, join, group ─┬▶ partial states
+//! a query ─▶ plan ┼▶ the rest are scanned as usual ─────────────────────────┘
+//!                 └▶ what it wanted and saw ─▶ upkeep ─▶ the next summary
 //! ```
 //!
 //! | what | where |
 //! |---|---|
 //! | Which aggregates can be corrected | [`measures`] |
-//! | Which queries share a summary | [`definition`] |
-//! | What a summary is, and how it differs from what is wanted | [`summary`] |
-//! | Making, correcting and reading one | [`recipe`], driven by [`worker`] |
-//! | Whether that pays, part by part | [`plan`], [`cost`] |
-//! | What is remembered, within a bound | [`cache`] |
+//! | Which queries share a summary | [`definition`], [`window`] |
+//! | What a summary is, and how it differs from what is wanted | [`rows`], [`summary`] |
+//! | Summing rows, merging runs and answering from them | [`reading`], [`recipe`] |
+//! | Finding an extreme whose row has been taken back | [`repair`] |
+//! | Whether that pays, file by file | [`cost`] |
+//! | One query's part | [`plan`], [`worker`] |
+//! | What queries and upkeep tell each other | [`demands`] |
+//! | Making summaries and moving them on | [`upkeep`], [`share`], [`round`] |
 //!
 //! **Nothing here fails a query.** A summary may cover rows that the query would have filtered out, or has since lost,
-//! and an expression may fail on those. So after any such error the part is scanned, and the scan has the last word.
+//! and an expression may fail on those. So after any such error its rows are scanned, and the scan has the last word.
 
-mod cache;
 mod cost;
 mod definition;
+mod demands;
 mod measures;
 mod plan;
+mod reading;
 mod recipe;
+mod repair;
+mod round;
+mod rows;
+mod share;
 mod summary;
+mod upkeep;
+mod window;
 mod worker;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, Time};
 use futures::stream::BoxStream;
@@ -42,11 +53,11 @@ use silt_host::Flight;
 use silt_part::BLOCK_ROWS;
 use silt_sql::error::to_datafusion;
 
-pub use self::cache::SummaryCache;
 use self::definition::is_of_scan;
 use self::measures::Measures;
 use self::plan::ReusePlan;
-use self::worker::{ReuseCounters, ReuseWorker};
+pub use self::upkeep::SummaryCache;
+use self::worker::{ReuseCounters, ReuseWorker, SummaryOutcome};
 use super::chain::{Chain, RunningChain};
 use super::grouping::Grouping;
 use super::partial_states::PartialStates;
@@ -62,7 +73,7 @@ pub enum Reuse {
     On,
     // Off by default, because it keeps aggregates even where that costs more than it saves. Turn it on only to test
     // reuse. No gain was measured for it: the figures in journal/reusing-aggregates.md compare `on` with `off`.
-    /// Whatever it costs. It is for testing with tiny tables.
+    /// Whatever it costs, and the first query waits for its summary. It is for testing with tiny tables.
     Always,
 }
 
@@ -74,12 +85,14 @@ struct ReusableAggregate {
     time_zone: Option<String>,
     mode: Reuse,
     cache: Arc<SummaryCache>,
+    pool: Arc<dyn MemoryPool>,
 }
 
 /// What the partitions of a [`super::FusedExec`] share.
 pub struct Reusing {
     query: Arc<ReusableAggregate>,
     plan: Flight<Arc<ReusePlan>>,
+    outcome: Arc<OnceLock<Flight<SummaryOutcome>>>,
     counters: ReuseCounters,
 }
 
@@ -110,12 +123,18 @@ impl Reusing {
             time_zone: Some(silt_sql::TimeZone::of_session(config.options()).ok()?.spelled()),
             mode,
             cache: config.get_extension()?,
+            pool: context.memory_pool().clone(),
         });
         let plan = {
             let query = query.clone();
-            chain.scan().plan_blocks().map_ok(move |by_partition| Arc::new(ReusePlan::new(&query, &by_partition)))
+            async move { ReusePlan::new(&query).await.map(Arc::new) }
         };
-        Some(Self { query, plan: Flight::new(plan), counters: ReuseCounters::register(metrics) })
+        Some(Self {
+            query,
+            plan: Flight::new(plan),
+            outcome: Arc::default(),
+            counters: ReuseCounters::register(metrics),
+        })
     }
 
     /// One partition's partial states.
@@ -128,10 +147,10 @@ impl Reusing {
         time: Time,
     ) -> BoxStream<'static, Result<PartialStates>> {
         let query = self.query.clone();
-        let counters = self.counters.clone();
+        let (counters, outcome) = (self.counters.clone(), self.outcome.clone());
         let ready = futures::future::try_join(self.plan.clone().wait().map_err(to_datafusion), running.block_filter());
         let work = move |(plan, block_filter)| {
-            Arc::new(ReuseWorker { query, plan, block_filter, schema, memory, time, counters }).run(partition)
+            Arc::new(ReuseWorker { query, plan, outcome, block_filter, schema, memory, time, counters }).run(partition)
         };
         ready.map_ok(work).try_flatten_stream().boxed()
     }

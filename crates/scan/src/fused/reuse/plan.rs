@@ -1,226 +1,242 @@
-//! Decides, for each part that a node's scan wants, whether to scan it or go through a summary, and divides the work.
-//!
-//! A **window** is a comparison with a constant that many blocks meet in every row, as their bounds show. It is usually
-//! of the time that the table is sorted by, and its constant is never the same twice. So it is left out of the definitions,
-//! and the blocks on its edge are scanned.
+//! Decides, for one query on one node, which summary to read if any, and which blocks are left to scan. It also tells
+//! [upkeep](super::upkeep) what the query wanted.
 
 use std::sync::Arc;
 
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use itertools::Itertools;
+use parking_lot::Mutex;
+use silt_core::Result;
+use tokio::time::Instant;
 
-use super::cache::{DefinitionStats, PartAccount};
-use super::cost::{Offer, Prices, choose};
-use super::definition::{StepRole, SummaryDefinition, is_of_scan};
-use super::summary::Summary;
-use super::{ReusableAggregate, Reuse};
-use crate::fused::chain::Clause;
-use crate::leaf::{BlocksByPartition, Condition, PlannedBlock, rows_of};
-use crate::reader::Part;
+use super::cost::{SummaryLedger, is_worth_reading, reading_ns};
+use super::definition::{StepRole, SummaryDefinition, filter_hashes};
+use super::demands::{DefinitionStats, DemandState, FileSighting, SummaryDemand};
+use super::measures::Measure;
+use super::recipe::{GroupMerger, Recipe};
+use super::rows::{Coverage, FileAt, RowRanges};
+use super::summary::{Difference, Summary};
+use super::window::ScanWindow;
+use super::{LEAST_ROWS, ReusableAggregate, Reuse};
+use crate::leaf::{BlocksByPartition, ResolvedSlice, rows_of};
 
 /// A partition is not worth waking for less.
 const PARTITION_NS: f64 = 1e6;
-/// A query may spend this much more than its scan would take, for the sake of later ones.
-const SPARE_FRACTION: f64 = 0.5;
+/// A query is of a demand if their rows are at least this alike.
+const MIN_LIKENESS: f64 = 0.5;
 
 pub struct ReusePlan {
-    /// The exact definition and the cube, or the one if they are the same.
-    pub candidates: Vec<CandidateDefinition>,
-    /// One for each partition.
-    pub work_by_partition: Vec<PartitionWork>,
+    pub scanned: BlocksByPartition,
+    /// Where to note what the scan costs, if it is a fair sample.
+    pub timed: Option<Arc<DefinitionStats>>,
+    pub reused: Option<Arc<Reused>>,
 }
 
-pub struct CandidateDefinition {
+/// A summary that is to stand for some of the query's rows.
+pub struct Reused {
     pub definition: SummaryDefinition,
-    pub stats: Arc<DefinitionStats>,
-    is_new: bool,
-    is_exact: bool,
-}
-
-#[derive(Default)]
-pub struct PartitionWork {
-    pub tasks: Vec<SummaryTask>,
-    pub scanned: Vec<PlannedBlock>,
-}
-
-/// Some blocks of one part, to be answered from a summary.
-#[derive(Clone)]
-pub struct SummaryTask {
-    pub candidate: usize,
-    pub blocks: Vec<PlannedBlock>,
-    /// Without one, it is made afresh.
-    pub from: Option<Arc<Summary>>,
-}
-
-enum WorkItem {
-    Summarise(SummaryTask),
-    Scan(PlannedBlock),
+    pub demand: Arc<SummaryDemand>,
+    pub summary: Arc<Summary>,
+    pub difference: Difference,
+    /// Those rows, in case they must be scanned after all.
+    pub slices: Vec<ResolvedSlice>,
+    pub saved_ns: f64,
 }
 
 impl ReusePlan {
-    pub fn new(query: &ReusableAggregate, by_partition: &BlocksByPartition) -> Self {
-        let blocks = by_partition.iter().flatten().collect_vec();
-        let windows = windows(query, &blocks);
-        let candidates = candidates(query, &windows);
-        let windows = Condition::All(windows.into_iter().flatten().collect());
-        let spec = query.chain.scan().spec();
-
-        // Nothing is spent on a definition until its second query. The first shows what a scan costs.
-        let row_ns = candidates.iter().find_map(|it| it.stats.rates.lock().scan_ns.get().filter(|_| !it.is_new));
-        let Some(row_ns) = row_ns.or((query.mode == Reuse::Always).then_some(1.0)) else {
-            return Self::scanning(candidates, by_partition);
-        };
-        let spare_ns = SPARE_FRACTION * rows_of(&blocks) as f64 * row_ns;
-        let mut chooser = Chooser { query, candidates: &candidates, row_ns, spare_ns };
-        let mut work = Vec::new();
-        for part in blocks.chunk_by(|a, b| a.id.part.id == b.id.part.id && a.id.block < b.id.block) {
-            let (inside, mut scanned): (Vec<_>, Vec<_>) =
-                part.iter().map(|&block| block.clone()).partition(|block| block.lies_within(&windows, spec));
-            match chooser.decide(&inside) {
-                Some((task, cost_ns)) => work.push((WorkItem::Summarise(task), cost_ns)),
-                None => scanned = part.iter().map(|&block| block.clone()).collect(),
+    pub async fn new(query: &ReusableAggregate) -> Result<Self> {
+        let scan = query.chain.scan();
+        let mut slices = scan.resolve_slices().await?;
+        let window = Arc::new(ScanWindow::of(&query.chain, &slices));
+        let (wanted, scanned_rows) = window.inside_all(&slices);
+        let least_rows = if query.mode == Reuse::Always { 1 } else { LEAST_ROWS };
+        let (mut timed, mut reused) = (None, None);
+        if scanned_rows >= least_rows
+            && let Some((stats, candidates)) = candidates(query, &window)
+        {
+            // The first query of a definition only shows what a scan costs.
+            let scan_ns = stats.scan_ns.lock().get().or((query.mode == Reuse::Always).then_some(1.0));
+            if let Some(scan_ns) = scan_ns {
+                let wanted = Arc::new(wanted);
+                let asking = Asking { query, slices: &slices, window, wanted, scanned_rows, scan_ns };
+                reused = asking.choose(candidates).await;
             }
-            let cost_ns = |block: &PlannedBlock| f64::from(block.id.rows) * row_ns;
-            work.extend(
-                scanned.into_iter().map(|block| (cost_ns(&block), block)).map(|(ns, it)| (WorkItem::Scan(it), ns)),
-            );
+            timed = Some(stats);
         }
-        query.cache.sweep(|part| query.chain.scan().reader().has_read(part));
-        if work.iter().all(|(work, _)| matches!(work, WorkItem::Scan(_))) {
-            return Self::scanning(candidates, by_partition);
+        let (Some(mut reused), Some(stats)) = (reused, &timed) else {
+            let scanned = scan.plan_slices(&slices, usize::MAX)?;
+            let is_fair = 2 * scanned_rows >= scanned.iter().map(|blocks| rows_of(blocks)).sum();
+            let timed = timed.filter(|stats| is_fair || stats.scan_ns.lock().get().is_none());
+            return Ok(Self { scanned, timed, reused: None });
+        };
+        for shared in &reused.difference.shared {
+            let whole = &mut slices[shared.slice];
+            let part = whole.slice.part.clone();
+            reused.slices.push(ResolvedSlice { slice: shared.ranges.slice_of(&part), ..whole.clone() });
+            whole.slice = RowRanges::of_slice(&whole.slice).without(&shared.ranges).slice_of(&part);
         }
-        Self { candidates, work_by_partition: divide(work, by_partition.len()) }
-    }
-
-    fn scanning(candidates: Vec<CandidateDefinition>, by_partition: &BlocksByPartition) -> Self {
-        let assigned = |blocks: &Vec<PlannedBlock>| PartitionWork { tasks: Vec::new(), scanned: blocks.clone() };
-        Self { candidates, work_by_partition: by_partition.iter().map(assigned).collect() }
+        slices.retain(|it| it.slice.rows_visited() > 0);
+        let left_rows: u64 = slices.iter().map(|it| it.slice.rows_visited()).sum();
+        let left_ns = left_rows as f64 * stats.scan_ns.lock().get().unwrap_or(PARTITION_NS);
+        let scanned = scan.plan_slices(&slices, (left_ns / PARTITION_NS) as usize)?;
+        Ok(Self { scanned, timed: None, reused: Some(Arc::new(reused)) })
     }
 }
 
-/// For each step of the chain, its condition if it is a window. Chunks have no say, since they come with no bounds.
-fn windows(query: &ReusableAggregate, blocks: &[&PlannedBlock]) -> Vec<Option<Condition>> {
-    let spec = query.chain.scan().spec();
-    let bounded = blocks.iter().filter(|block| block.id.footer.is_some()).count();
-    let window = |clause| {
-        let Clause::Filter(conjunct) = clause else { return None };
-        let comparison = conjunct.downcast_ref::<BinaryExpr>()?;
-        let column = spec.columns.get(comparison.left().downcast_ref::<Column>()?.index())?;
-        let constant = comparison.right().downcast_ref::<Literal>()?.value();
-        let condition = Condition::comparing(column, *comparison.op(), constant)?;
-        (4 * blocks.iter().filter(|block| block.lies_within(&condition, spec)).count() > bounded).then_some(condition)
-    };
-    query.chain.clauses().map(window).collect()
+struct CandidateDefinition {
+    definition: SummaryDefinition,
+    stats: Arc<DefinitionStats>,
+    is_new: bool,
 }
 
-fn candidates(query: &ReusableAggregate, windows: &[Option<Condition>]) -> Vec<CandidateDefinition> {
-    let ReusableAggregate { chain, cache, .. } = query;
-    let roles = |is_exact: bool| {
-        let role = |(clause, window): (Clause, &Option<Condition>)| match clause {
-            _ if window.is_some() => StepRole::Window,
-            Clause::Filter(conjunct) if is_exact && is_of_scan(chain, conjunct) => StepRole::Kept,
+/// The cube, and then the exact definition if that is another. Also what is known of all the queries that differ only in
+/// their filters' values.
+fn candidates(
+    query: &ReusableAggregate,
+    window: &ScanWindow,
+) -> Option<(Arc<DefinitionStats>, Vec<CandidateDefinition>)> {
+    let hashes = filter_hashes(query);
+    let roles = |is_kept: &dyn Fn(&u64) -> bool| {
+        let role = |(&is_window, hash): (&bool, &Option<u64>)| match hash {
+            _ if is_window => StepRole::Window,
+            Some(hash) if is_kept(hash) => StepRole::Kept,
             _ => StepRole::PutOff,
         };
-        (is_exact, chain.clauses().zip(windows).map(role).collect_vec())
+        window.steps.iter().zip(&hashes).map(role).collect_vec()
     };
-    let candidate = |(is_exact, roles)| {
+    let candidate = |roles| {
         let definition = SummaryDefinition::new(query, roles)?;
-        let (stats, is_new) = cache.stats(&definition.name);
-        Some(CandidateDefinition { definition, stats, is_new, is_exact })
+        let (stats, is_new) = query.cache.demands.stats(&definition.name);
+        Some(CandidateDefinition { definition, stats, is_new })
     };
-    [true, false].map(roles).into_iter().dedup_by(|a, b| a.1 == b.1).filter_map(candidate).collect()
+    let Some(widest) = candidate(roles(&|_| false)) else {
+        let exact = candidate(roles(&|_| true))?;
+        return Some((exact.stats.clone(), vec![exact]));
+    };
+    let stats = widest.stats.clone();
+    let common = match &mut *stats.common_filters.lock() {
+        Some(common) => {
+            common.retain(|&hash| hashes.contains(&Some(hash)));
+            common.clone()
+        }
+        unknown => {
+            *unknown = Some(hashes.iter().flatten().copied().collect());
+            Vec::new()
+        }
+    };
+    let mut widest = Some(widest);
+    let all = [roles(&|hash| common.contains(hash)), roles(&|_| true)].into_iter().dedup();
+    let all = all.filter_map(|roles| widest.take_if(|it| it.definition.roles == roles).or_else(|| candidate(roles)));
+    Some((stats, all.collect()))
 }
 
-struct Chooser<'a> {
+/// One query, as it is weighed against each of its candidates.
+struct Asking<'a> {
     query: &'a ReusableAggregate,
-    candidates: &'a [CandidateDefinition],
-    /// What a scan takes for a row.
-    row_ns: f64,
-    spare_ns: f64,
+    slices: &'a [ResolvedSlice],
+    window: Arc<ScanWindow>,
+    wanted: Arc<Coverage>,
+    /// How many of those a scan would read, and what it takes for each.
+    scanned_rows: u64,
+    scan_ns: f64,
 }
 
-impl Chooser<'_> {
-    /// A task and its cost, unless these blocks had better be scanned.
-    fn decide(&mut self, blocks: &[PlannedBlock]) -> Option<(SummaryTask, f64)> {
-        let cache = &self.query.cache;
-        let part = &blocks.first()?.id.part;
-        let task = |candidate, from| SummaryTask { candidate, blocks: blocks.to_vec(), from };
-        if self.query.mode == Reuse::Always {
-            let candidate =
-                self.candidates.iter().position(|it| !it.is_new).or(self.candidates.len().checked_sub(1))?;
-            let mut summaries = cache.account(&self.candidates[candidate].stats, part.id).summaries.into_iter();
-            return Some((task(candidate, summaries.find(|it| it.distance(blocks).is_some())), PARTITION_NS));
+impl Asking<'_> {
+    async fn choose(&self, mut candidates: Vec<CandidateDefinition>) -> Option<Reused> {
+        let ReusableAggregate { chain, cache, .. } = self.query;
+        let is_forced = self.query.mode == Reuse::Always;
+        if is_forced {
+            let chosen = candidates.iter().rposition(|it| !it.is_new).unwrap_or(0);
+            candidates = candidates.into_iter().skip(chosen).take(1).collect();
         }
+        let now = Instant::now();
+        let files = self.slices.iter().filter_map(|it| Some((FileAt::of(it)?, RowRanges::of_slice(&it.slice))));
+        let sighting = Arc::new(FileSighting { when: now, files: files.collect() });
+        let (rows, mut new_demands) = (self.wanted.rows(), Vec::new());
+        let mut offers = Vec::<Reused>::new();
+        let mut unmade = None;
+        for CandidateDefinition { definition, stats, is_new } in candidates {
+            // An exact summary is worth only what it saves over the cube.
+            let saved_ns = offers.first().map_or(0.0, |cube| cube.saved_ns.max(0.0));
+            let otherwise_ns = self.scanned_rows as f64 * self.scan_ns - saved_ns;
+            let Some(demand) = self.demand_of(&stats, is_forced) else {
+                let is_worth_noting = !is_new && saved_ns < otherwise_ns;
+                let demand = (is_forced || is_worth_noting).then(|| self.new_demand(&definition, stats, &sighting));
+                unmade = demand.clone().flatten().map(|demand| (definition, demand));
+                new_demands.extend(demand.flatten());
+                continue;
+            };
+            let summary = {
+                let mut state = demand.state.lock();
+                state.ledger.note_query(now, rows, self.scan_ns, otherwise_ns);
+                if is_forced {
+                    state.ledger.end_rest(now);
+                }
+                (state.wanted, state.window) = (self.wanted.clone(), self.window.clone());
+                (state.sighting, state.is_forced) = (Some(sighting.clone()), is_forced);
+                state.summary.clone().filter(|_| !state.is_spoiled)
+            };
+            match summary {
+                Some(summary) => offers.push(self.offer(definition, demand, summary)),
+                None => unmade = Some((definition, demand)),
+            }
+        }
+        cache.demands.report(chain.scan(), sighting, new_demands);
+        if let Some((definition, demand)) = unmade.filter(|_| is_forced) {
+            Box::pin(cache.run_round(&self.query.pool)).await;
+            let summary = demand.state.lock().summary.clone();
+            offers.extend(summary.map(|summary| self.offer(definition, demand, summary)));
+        }
+        offers.into_iter().filter(|it| is_forced || it.saved_ns > 0.0).max_by(|a, b| a.saved_ns.total_cmp(&b.saved_ns))
+    }
 
-        let known = self.candidates.iter().enumerate().filter(|(_, it)| !it.is_new);
-        let offer = |(index, it): (usize, &CandidateDefinition)| {
-            let (offer, from) = self.offer(it, cache.account(&it.stats, part.id), blocks);
-            (offer, (index, from))
+    fn demand_of(&self, stats: &Arc<DefinitionStats>, is_forced: bool) -> Option<Arc<SummaryDemand>> {
+        let likeness = |demand: Arc<SummaryDemand>| {
+            let wanted = demand.state.lock().wanted.clone();
+            (wanted.likeness(&self.wanted), demand)
         };
-        let (mut offers, mut ways): (Vec<_>, Vec<_>) = known.map(offer).unzip();
-        let chosen = choose(rows_of(blocks) as f64 * self.row_ns, &mut offers, &mut self.spare_ns);
-        for (offer, &(index, _)) in offers.iter().zip(&ways) {
-            cache.amend(&self.candidates[index].stats, part.id, |account| {
-                account.credit_ns = offer.credit_ns;
-                account.changes_seen = account.changes_seen.max(Some(changes(part)));
-            });
-        }
-        let (candidate, from) = ways.swap_remove(chosen?);
-        // A definition's first summary is a trial. It may take many times longer than was guessed, and be of no use.
-        if self.candidates[candidate].stats.rates.lock().aggregate_ns.get().is_none() {
-            self.spare_ns = 0.0;
-        }
-        Some((task(candidate, from), offers[chosen?].now_ns))
+        let demands = self
+            .query
+            .cache
+            .demands
+            .of_definition(self.query.chain.scan().spec().table, stats)
+            .into_iter()
+            .map(likeness);
+        let (likeness, demand) = demands.max_by(|a, b| a.0.total_cmp(&b.0))?;
+        (is_forced || likeness >= MIN_LIKENESS).then_some(demand)
     }
 
-    /// With the summary that it would start from.
-    fn offer(
+    fn new_demand(
         &self,
-        candidate: &CandidateDefinition,
-        account: PartAccount,
-        blocks: &[PlannedBlock],
-    ) -> (Offer, Option<Arc<Summary>>) {
-        let part = &blocks[0].id.part;
-        let rates = *candidate.stats.rates.lock();
-        let columns = self.query.chain.scan().spec().columns.len();
-        let extremes = self.query.measures.extremes();
-        let like_scan = candidate.is_exact.then_some(self.row_ns);
-        let mut prices = Prices::new(rates, like_scan, rows_of(blocks), columns, extremes.count());
-        if let Some(summary) = account.summaries.first() {
-            prices = prices.knowing_groups(summary.groups());
-        }
-
-        let corrected = account.summaries.into_iter().filter_map(|summary| {
-            Some((prices.corrected_ns(summary.distance(blocks)?.into_iter().map(f64::from)), Some(summary)))
-        });
-        let (now_ns, from) = corrected.fold((prices.afresh_ns(), None), |a, b| if b.0 < a.0 { b } else { a });
-        // How fast its rows die is not known until the second time, and many parts do not live to see that.
-        let kept_up_ns = account.changes_seen.map_or(now_ns, |seen| {
-            let fraction = changes(part).saturating_sub(seen) as f64 / f64::from(part.rows);
-            prices.corrected_ns(blocks.iter().map(|block| fraction * f64::from(block.id.rows)))
-        });
-        (Offer { now_ns, kept_up_ns: kept_up_ns.min(now_ns), credit_ns: account.credit_ns }, from)
+        definition: &SummaryDefinition,
+        stats: Arc<DefinitionStats>,
+        sighting: &Arc<FileSighting>,
+    ) -> Option<Arc<SummaryDemand>> {
+        let chain = &self.query.chain;
+        let (recipe, merger) = (Recipe::of_summary(definition, chain)?, GroupMerger::new(definition, chain)?);
+        let is_fragile = definition.measures.all.iter().any(Measure::is_fragile);
+        let state = DemandState {
+            wanted: self.wanted.clone(),
+            window: self.window.clone(),
+            sighting: Some(sighting.clone()),
+            ledger: SummaryLedger::new(sighting.when, recipe.columns.len(), is_fragile),
+            is_forced: self.query.mode == Reuse::Always,
+            summary: None,
+            is_spoiled: false,
+        };
+        Some(Arc::new(SummaryDemand { definition: stats, recipe, merger, state: Mutex::new(state) }))
     }
-}
 
-fn changes(part: &Part) -> u64 {
-    u64::from(part.rows) + u64::from(part.dead)
-}
-
-/// Divides the work evenly and in order, so that neighbours stay together and their reads can be joined.
-fn divide(work: Vec<(WorkItem, f64)>, partitions: usize) -> Vec<PartitionWork> {
-    let total_ns: f64 = work.iter().map(|(_, cost_ns)| cost_ns).sum();
-    let used = ((total_ns / PARTITION_NS) as usize).clamp(1, partitions);
-    let mut work_by_partition = Vec::from_iter((0..partitions).map(|_| PartitionWork::default()));
-    let mut before_ns = 0.0;
-    for (work, cost_ns) in work {
-        let assigned =
-            &mut work_by_partition[(((before_ns + cost_ns / 2.0) / total_ns * used as f64) as usize).min(used - 1)];
-        before_ns += cost_ns;
-        match work {
-            WorkItem::Summarise(task) => assigned.tasks.push(task),
-            WorkItem::Scan(block) => assigned.scanned.push(block),
-        }
+    fn offer(&self, definition: SummaryDefinition, demand: Arc<SummaryDemand>, summary: Arc<Summary>) -> Reused {
+        let difference = summary.difference(self.slices, &self.wanted);
+        let spared_rows = difference.shared_rows() as f64 * self.scanned_rows as f64 / self.wanted.rows() as f64;
+        let mut state = demand.state.lock();
+        let correcting_ns = difference.changed_rows() as f64 * state.ledger.correction_ns;
+        state.ledger.note_correction(correcting_ns);
+        drop(state);
+        let saved_ns = (spared_rows - difference.surplus_rows() as f64) * self.scan_ns
+            - reading_ns(summary.groups() as f64, self.scan_ns)
+            - correcting_ns;
+        let saved_ns = if is_worth_reading(summary.groups(), difference.shared_rows()) { saved_ns } else { 0.0 };
+        Reused { definition, demand, summary, difference, slices: Vec::new(), saved_ns }
     }
-    work_by_partition
 }

@@ -1,207 +1,111 @@
-//! The groups of some rows of one part, and which rows those are.
+//! The groups of some of a node's rows, and which rows those are.
 //!
-//! A summary carries no LSN and no count of tombstones. It remembers the masks that it counted, and any query that
-//! wants other rows of the part takes the difference:
+//! A summary has no LSN. For each file it has ranges of positions, and the prefix of the file's tombstones that it has
+//! counted. A query that wants other rows takes the difference:
 //!
 //! ```text
-//! counted   1 1 1 0 1 1 │ 1 1 1 1 │
-//! wanted    1 0 1 1 1 1 │         │ 1 1 0 1
-//!             −   +       − − − −   + +   +
+//!            file 7                        file 8                file 9
+//! counted    0..300, 40 tombstones         0..100, none
+//! wanted     100..300, 45 tombstones                             0..200, none
+//!            − 0..100, − five dead rows    − 0..100              is scanned
 //! ```
 //!
-//! That one rule covers a later snapshot, an earlier one, a chunk that has grown, a window that has slid, and stripes
-//! that now go to another node. A block in which nothing has died still has the very same mask, and costs nothing.
+//! That one rule covers a later snapshot, an earlier one, a fold, a compaction, a window that has slid, and stripes
+//! that now go to another node.
 
-use datafusion::arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
-use itertools::{EitherOrBoth, Itertools};
+use std::ops::Range;
+use std::sync::Arc;
 
-use super::recipe::Layer;
-use crate::leaf::PlannedBlock;
-use crate::reader::BlockId;
+use super::recipe::GroupRun;
+use super::rows::{Coverage, FileAt, FilesAt, RowRanges};
+use crate::leaf::ResolvedSlice;
 
 #[derive(Default)]
 pub struct Summary {
-    counted: Vec<CountedBlock>,
-    /// They add up to the groups of the counted rows. None is empty.
-    pub layers: Vec<Layer>,
+    /// It has every file of `counted`. All the summaries of a table share it.
+    pub files: Arc<FilesAt>,
+    pub counted: Coverage,
+    /// They add up to the groups of the counted rows that are live in `files`. The oldest is first.
+    pub runs: Vec<GroupRun>,
 }
 
-/// The rows of one block that are in a summary.
-struct CountedBlock {
-    block: u32,
-    rows: u32,
-    live: Option<BooleanBuffer>,
-    live_rows: u32,
-}
-
-/// What takes a summary to the rows that a query wants.
+/// What takes a summary to those of a query's rows that it has counted.
 #[derive(Default)]
 pub struct Difference {
-    pub added: Vec<PlannedBlock>,
-    pub taken_back: Vec<PlannedBlock>,
+    pub shared: Vec<SharedRows>,
+    /// The rows that it has counted and the query does not want.
+    pub surplus: Vec<(FileAt, RowRanges)>,
+}
+
+/// Positions of one file that are both counted and wanted.
+pub struct SharedRows {
+    /// The query's slice that has them.
+    pub slice: usize,
+    pub ranges: RowRanges,
+    pub counted: FileAt,
+    pub wanted: FileAt,
 }
 
 impl Summary {
-    /// `wanted` must be of one part, in rising blocks.
-    pub fn new(wanted: &[PlannedBlock], mut layers: Vec<Layer>) -> Self {
-        let counted = wanted.iter().map(|PlannedBlock { id, live, live_rows, .. }| CountedBlock {
-            block: id.block,
-            rows: id.rows,
-            live: live.clone(),
-            live_rows: *live_rows,
-        });
-        layers.retain(|layer| layer.groups() > 0);
-        Self { counted: counted.collect(), layers }
-    }
-
     pub fn groups(&self) -> usize {
-        self.layers.iter().map(Layer::groups).sum()
+        self.runs.iter().map(GroupRun::groups).sum()
     }
 
-    /// Its masks are counted in full, though the reader and other summaries often share them.
     pub fn size_bytes(&self) -> usize {
-        let block =
-            |it: &CountedBlock| size_of::<CountedBlock>() + it.live.as_ref().map_or(0, |live| live.inner().len());
-        self.counted.iter().map(block).sum::<usize>() + self.layers.iter().map(Layer::size_bytes).sum::<usize>()
+        self.counted.size_bytes() + self.runs.iter().map(GroupRun::size_bytes).sum::<usize>()
     }
 
-    pub fn has_the_blocks_of(&self, other: &Self) -> bool {
-        self.counted.iter().map(|it| it.block).eq(other.counted.iter().map(|it| it.block))
-    }
-
-    /// A guess at how many rows of each block differ, without looking at the masks. `None` if it has counted rows that
-    /// the query's snapshot cannot read, because they came later.
-    pub fn distance(&self, wanted: &[PlannedBlock]) -> Option<Vec<u32>> {
-        let rows = |pair: EitherOrBoth<&CountedBlock, &PlannedBlock>| match pair {
-            EitherOrBoth::Both(counted, wanted) if counted.rows > wanted.id.rows => None,
-            EitherOrBoth::Both(counted, wanted) => {
-                let grown = wanted.id.rows - counted.rows;
-                Some(grown + (counted.live_rows + grown).abs_diff(wanted.live_rows))
-            }
-            EitherOrBoth::Left(counted) => Some(counted.live_rows),
-            EitherOrBoth::Right(wanted) => Some(wanted.live_rows),
-        };
-        self.beside(wanted).map(rows).collect()
-    }
-
-    /// For blocks that it has a [distance](Self::distance) to.
-    pub fn difference(&self, wanted: &[PlannedBlock]) -> Difference {
+    /// `wanted` must be within the slices.
+    pub fn difference(&self, slices: &[ResolvedSlice], wanted: &Coverage) -> Difference {
         let mut difference = Difference::default();
-        for pair in self.beside(wanted) {
-            match pair {
-                EitherOrBoth::Both(counted, wanted) if counted.is_surely(wanted) => {}
-                EitherOrBoth::Both(counted, wanted) => {
-                    let [added, taken_back] = compare(counted, wanted);
-                    difference.added.extend(added);
-                    difference.taken_back.extend(taken_back);
-                }
-                EitherOrBoth::Left(&CountedBlock { block, rows, ref live, live_rows }) => {
-                    let id = BlockId { block, rows, ..wanted[0].id.clone() };
-                    difference.taken_back.push(PlannedBlock { id, live: live.clone(), live_rows, ..wanted[0] });
-                }
-                EitherOrBoth::Right(wanted) => difference.added.push(wanted.clone()),
+        for (id, counted) in &self.counted.0 {
+            let surplus = counted.without(wanted.of(*id));
+            difference.surplus.extend((!surplus.is_empty()).then(|| (self.files[id].clone(), surplus)));
+        }
+        for (slice, resolved) in slices.iter().enumerate() {
+            let id = resolved.slice.part.id;
+            let ranges = self.counted.of(id).within(wanted.of(id));
+            if !ranges.is_empty() {
+                let wanted = FileAt::of(resolved).expect("only files are counted");
+                difference.shared.push(SharedRows { slice, ranges, counted: self.files[&id].clone(), wanted });
             }
         }
         difference
     }
-
-    fn beside<'a>(
-        &'a self,
-        wanted: &'a [PlannedBlock],
-    ) -> impl Iterator<Item = EitherOrBoth<&'a CountedBlock, &'a PlannedBlock>> {
-        self.counted.iter().merge_join_by(wanted, |counted, wanted| counted.block.cmp(&wanted.id.block))
-    }
 }
 
-impl CountedBlock {
-    fn is_surely(&self, wanted: &PlannedBlock) -> bool {
-        self.rows == wanted.id.rows
-            && match (&self.live, &wanted.live) {
-                (Some(counted), Some(wanted)) => counted.ptr_eq(wanted),
-                (counted, wanted) => counted.is_none() && wanted.is_none(),
+impl Difference {
+    pub fn shared_rows(&self) -> u64 {
+        self.shared.iter().map(|it| it.ranges.rows()).sum()
+    }
+
+    pub fn surplus_rows(&self) -> u64 {
+        self.surplus.iter().map(|(_, ranges)| ranges.rows()).sum()
+    }
+
+    /// About how many of the shared rows have died, or have yet to.
+    pub fn changed_rows(&self) -> u64 {
+        self.shared.iter().map(SharedRows::changed_rows).sum()
+    }
+
+    /// Divides `shared` into at least one range and at most `count`, with about as many changes in each.
+    pub fn portions(&self, count: u64) -> Vec<Range<usize>> {
+        let most_rows = self.changed_rows() / count + 1;
+        let (mut portions, mut start, mut rows) = (Vec::new(), 0, 0);
+        for (place, shared) in self.shared.iter().enumerate() {
+            if rows >= most_rows {
+                portions.push(start..place);
+                (start, rows) = (place, 0);
             }
-    }
-}
-
-/// The rows of a block that are only in the new mask, and those that are only in the old.
-fn compare(old: &CountedBlock, new: &PlannedBlock) -> [Option<PlannedBlock>; 2] {
-    let count = new.id.rows.div_ceil(64) as usize;
-    let old_words = words(&old.live, old.rows, count);
-    let new_words = words(&new.live, new.id.rows, count);
-    let mut sides = [(Vec::new(), 0), (Vec::new(), 0)];
-    for (index, (&old, &new)) in old_words.iter().zip(&*new_words).enumerate().filter(|(_, (old, new))| old != new) {
-        for ((words, rows), word) in sides.iter_mut().zip([new & !old, old & !new]).filter(|&(_, word)| word != 0) {
-            words.resize(count, 0);
-            words[index] = word;
-            *rows += word.count_ones();
+            rows += shared.changed_rows();
         }
+        portions.push(start..self.shared.len());
+        portions
     }
-    sides.map(|(words, live_rows)| {
-        let live = || Some(BooleanBuffer::new(Buffer::from_vec(words), 0, new.id.rows as usize));
-        (live_rows > 0).then(|| PlannedBlock { id: new.id.clone(), live: live(), live_rows, ..*new })
-    })
 }
 
-/// A mask of `rows` rows, padded with zeros to `count` words. A whole block's is usually just that already.
-fn words(live: &Option<BooleanBuffer>, rows: u32, count: usize) -> ScalarBuffer<u64> {
-    let live = live.clone().unwrap_or_else(|| BooleanBuffer::new_set(rows as usize));
-    if live.offset() == 0 && live.len() == 64 * count && live.inner().as_ptr().cast::<u64>().is_aligned() {
-        return ScalarBuffer::new(live.into_inner(), 0, count);
-    }
-    live.bit_chunks().iter_padded().chain(std::iter::repeat(0)).take(count).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-    use std::sync::Arc;
-
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::reader::Part;
-
-    /// For each of three blocks, its mask if it is wanted. Only the last can be short, and grow.
-    fn blocks(masks: &[Option<Vec<bool>>], last_rows: usize) -> Vec<PlannedBlock> {
-        let part = Arc::new(Part::made_up(1, 1));
-        let block = |(block, mask): (u32, &Option<Vec<bool>>)| {
-            let mask = &mask.as_ref()?[..if block == 2 { last_rows } else { 128 }];
-            let id = BlockId { part: part.clone(), block, rows: mask.len() as u32, footer: None };
-            let live_rows = mask.iter().filter(|&&is_live| is_live).count() as u32;
-            Some(PlannedBlock { live: (live_rows < id.rows).then(|| mask.into()), id, live_rows, size_bytes: 0 })
-        };
-        (0..).zip(masks).filter_map(block).collect()
-    }
-
-    fn rows(blocks: &[PlannedBlock]) -> BTreeSet<(u32, u32)> {
-        let rows = |it: &PlannedBlock| {
-            let live = (0..it.id.rows).filter(|&row| it.live.as_ref().is_none_or(|live| live.value(row as usize)));
-            let live = live.map(|row| (it.id.block, row)).collect_vec();
-            assert_eq!(live.len(), it.live_rows as usize);
-            live
-        };
-        blocks.iter().flat_map(rows).collect()
-    }
-
-    fn masks() -> impl Strategy<Value = Vec<Option<Vec<bool>>>> {
-        let mask = prop_oneof![Just(vec![true; 128]), prop::collection::vec(prop::bool::weighted(0.98), 128)];
-        prop::collection::vec(prop::option::weighted(0.8, mask), 3)
-    }
-
-    proptest! {
-        #[test]
-        fn a_difference_is_just_the_rows_that_differ(
-            old in masks(), new in masks(), old_rows in 60..=128_usize, new_rows in 60..=128_usize,
-        ) {
-            let has_shrunk = old[2].is_some() && new[2].is_some() && new_rows < old_rows;
-            let (old, new) = (blocks(&old, old_rows), blocks(&new, new_rows));
-            let summary = Summary::new(&old, Vec::new());
-            prop_assert_eq!(summary.distance(&new).is_none(), has_shrunk);
-            if !has_shrunk && !new.is_empty() {
-                let Difference { added, taken_back } = summary.difference(&new);
-                prop_assert_eq!(rows(&added), &rows(&new) - &rows(&old));
-                prop_assert_eq!(rows(&taken_back), &rows(&old) - &rows(&new));
-            }
-        }
+impl SharedRows {
+    fn changed_rows(&self) -> u64 {
+        self.wanted.changes_from(&self.counted, &self.ranges)
     }
 }

@@ -1,42 +1,57 @@
-//! Does one partition's assignment in a [`ReusePlan`]: brings its summaries to the query's snapshot, answers
-//! from them, and scans the rest.
+//! Does one partition's part of a [`ReusePlan`]. All of them scan what the summary lacks, while other tasks correct the summary, and one
+//! answers from it.
 
-use std::sync::Arc;
-use std::task::{Poll, ready};
-use std::time::Instant;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::compute::concat_batches;
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::runtime::SpawnedTask;
 use datafusion::common::{Result, exec_err};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::metrics::{Count, ExecutionPlanMetricsSet, MetricBuilder, Time};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
-use itertools::Itertools;
 use metrics::counter;
+use silt_core::Error;
+use silt_host::Flight;
+use silt_part::BLOCK_ROWS;
 use silt_sql::error::to_datafusion;
 
-use super::ReusableAggregate;
-use super::cost::{BlockTimings, is_worth_flattening};
-use super::plan::{CandidateDefinition, ReusePlan, SummaryTask};
-use super::recipe::{Layer, Recipe, Sign};
-use super::summary::{Difference, Summary};
+use super::cost::timed;
+use super::demands::DefinitionStats;
+use super::plan::{ReusePlan, Reused};
+use super::reading::{FileRows, RowBatch, died_between};
+use super::recipe::{GroupRun, Recipe, Sign, SignedSum, query_groups};
+use super::repair::ExtremeRepair;
+use super::summary::SharedRows;
+use super::{ReusableAggregate, Reuse};
 use crate::fused::chain::BlockFilter;
 use crate::fused::groups::PartialGroups;
 use crate::fused::partial_states::PartialStates;
-use crate::leaf::{PlannedBlock, ScanBlock, rows_of};
+use crate::leaf::{BlocksByPartition, ScanBlock};
+use crate::reader::ReadPriority;
 
-/// How many summaries a partition holds at once, besides the cache's.
-const SUMMARIES_AT_ONCE: usize = 64;
-/// Groups that take more than this will not fit in a layer, so there is no point in going on.
-const MAX_AGGREGATE_BYTES: usize = 8 << 20;
+/// Taking back this many dead rows takes nearly a millisecond, which is worth a task.
+const TASK_CHANGES: u64 = 4096;
 
 type StateBatches = BoxStream<'static, Result<PartialStates>>;
 type Blocks = BoxStream<'static, silt_core::Result<ScanBlock>>;
 
+/// What has come of a summary.
+#[derive(Clone)]
+pub enum SummaryOutcome {
+    Groups(RecordBatch),
+    /// It was given up, so these must be scanned too.
+    Blocks(BlocksByPartition),
+}
+
 pub struct ReuseWorker {
     pub query: Arc<ReusableAggregate>,
     pub plan: Arc<ReusePlan>,
+    /// The partitions share it.
+    pub outcome: Arc<OnceLock<Flight<SummaryOutcome>>>,
     pub block_filter: BlockFilter,
     pub schema: SchemaRef,
     pub memory: MemoryReservation,
@@ -46,160 +61,207 @@ pub struct ReuseWorker {
 
 impl ReuseWorker {
     pub fn run(self: Arc<Self>, partition: usize) -> StateBatches {
-        let assigned = &self.plan.work_by_partition[partition];
-        let mut batches = Vec::new();
-        for (candidate, tasks) in assigned.tasks.iter().cloned().into_group_map_by(|task| task.candidate) {
-            for tasks in tasks.chunks(SUMMARIES_AT_ONCE) {
-                batches.push(self.clone().summarise(candidate, tasks.to_vec()).try_flatten_stream().boxed());
+        let ReusePlan { scanned, timed, reused } = &*self.plan;
+        let scanned = match scanned[partition].is_empty() {
+            true => stream::empty().boxed(),
+            false => self.scan(self.query.chain.scan().any_of(scanned.clone(), partition), timed.clone()),
+        };
+        let Some(reused) = reused.clone() else { return scanned };
+        // The work must not own the cell that holds it. As a task of the query's, it has the query's limits.
+        let (time, counters, memory) = (self.time.clone(), self.counters.clone(), self.memory.new_empty());
+        let (query, block_filter, schema) = (self.query.clone(), self.block_filter.clone(), self.schema.clone());
+        let answering = SummaryReading { query, reused, block_filter, schema, memory, time, counters };
+        let work = async { SpawnedTask::spawn(answering.run()).join_unwind().await.map_err(Error::retry)? };
+        let outcome = self.outcome.get_or_init(|| Flight::new(work)).clone();
+        outcome.start();
+        let rest = outcome.wait().map_err(to_datafusion).map_ok(move |outcome| match outcome {
+            SummaryOutcome::Groups(groups) if partition == 0 => {
+                stream::iter([Ok(PartialStates::of_batch(groups, false))]).boxed()
             }
-        }
-        batches.push(self.clone().scan(assigned.scanned.clone()));
-        stream::iter(batches).flatten().boxed()
+            SummaryOutcome::Groups(_) => stream::empty().boxed(),
+            SummaryOutcome::Blocks(blocks) => self.scan(self.query.chain.scan().read(blocks[partition].clone()), None),
+        });
+        scanned.chain(rest.try_flatten_stream()).boxed()
     }
 
-    /// As if there were no reuse, but timed.
-    fn scan(self: Arc<Self>, wanted: Vec<PlannedBlock>) -> StateBatches {
-        if wanted.is_empty() {
-            return stream::empty().boxed();
-        }
+    /// As if there were no reuse. What it costs is noted in `stats`.
+    fn scan(&self, blocks: Blocks, stats: Option<Arc<DefinitionStats>>) -> StateBatches {
+        let (block_filter, rows, time) = (self.block_filter.clone(), Count::new(), self.time.clone());
+        let filtered = blocks.map_err(to_datafusion).map_ok({
+            let rows = rows.clone();
+            move |block| {
+                rows.add(block.id.rows as usize);
+                block_filter.apply(block)
+            }
+        });
         let groups = PartialGroups::new(self.query.grouping.clone(), self.schema.clone(), self.memory.new_empty());
-        let time = self.time.clone();
-        let mut blocks = self.query.chain.scan().read(wanted).map_err(to_datafusion);
-        let mut timings = BlockTimings::default();
-        let mut lap = None;
-        // A block has been summed by the time that the next is asked for.
-        let timed = stream::poll_fn(move |task| {
-            lap.take().into_iter().for_each(|(start, rows)| timings.push(start, rows));
-            let Some(block) = ready!(blocks.poll_next_unpin(task)) else {
-                self.plan.candidates.iter().for_each(|it| timings.update(&mut it.stats.rates.lock().scan_ns));
-                return Poll::Ready(None);
-            };
-            lap = block.as_ref().ok().map(|block| (Instant::now(), block.id.rows));
-            Poll::Ready(Some(block.map(|block| self.block_filter.apply(block))))
-        });
-        future::ready(groups.map(|groups| groups.consume(timed.boxed(), time))).try_flatten_stream().boxed()
-    }
-
-    async fn summarise(self: Arc<Self>, candidate: usize, tasks: Vec<SummaryTask>) -> Result<StateBatches> {
-        let candidate = &self.plan.candidates[candidate];
-        let Some(recipe) = Recipe::new(&candidate.definition, &self.query.grouping.asked.keys, &self.block_filter)
-        else {
-            return Ok(self.scan(tasks.into_iter().flat_map(|task| task.blocks).collect()));
-        };
-        let nothing = Summary::default();
-        let difference = |task: &SummaryTask| task.from.as_deref().unwrap_or(&nothing).difference(&task.blocks);
-        let differences = tasks.iter().map(difference).collect_vec();
-        let changed = differences.iter().flat_map(|it| it.added.iter().chain(&it.taken_back));
-        let mut blocks = self.query.chain.scan().read(changed.cloned().collect());
-
-        let mut current = Vec::new();
-        let mut failed = Vec::new();
-        for (task, difference) in tasks.iter().zip(&differences) {
-            match self.update(candidate, &recipe, task, difference, &mut blocks).await? {
-                Some(summary) => current.push((task, difference, summary)),
-                None => failed.push(task),
+        let states = future::ready(groups.map(|it| it.consume(filtered.boxed(), time))).try_flatten_stream().boxed();
+        let Some(stats) = stats else { return states };
+        let timed = stream::unfold((states, 0.0, stats, rows), async |(mut states, spent_ns, stats, rows)| {
+            let (next, more_ns) = timed(states.next()).await;
+            if next.is_none() && rows.value() > 0 {
+                stats.scan_ns.lock().observe(spent_ns + more_ns, rows.value() as u64);
             }
-        }
+            Some((next?, (states, spent_ns + more_ns, stats, rows)))
+        });
+        timed.fuse().boxed()
+    }
+}
 
+struct SummaryReading {
+    query: Arc<ReusableAggregate>,
+    reused: Arc<Reused>,
+    block_filter: BlockFilter,
+    schema: SchemaRef,
+    memory: MemoryReservation,
+    time: Time,
+    counters: ReuseCounters,
+}
+
+impl SummaryReading {
+    async fn run(self) -> silt_core::Result<SummaryOutcome> {
+        let Reused { demand, difference, slices, saved_ns, .. } = &*self.reused;
         let timer = self.time.timer();
-        let summaries = current.iter().map(|(task, _, summary)| (&summary.layers[..], &task.blocks[0].id));
-        let batches = recipe.answer(summaries, &self.schema, &self.memory).unwrap_or_else(|_| {
-            failed.extend(current.drain(..).map(|(task, ..)| task));
-            Vec::new()
-        });
+        let answered = self.answer().await;
         timer.done();
-        current.iter().for_each(|(task, difference, _)| self.counters.count(task, difference));
-        self.counters.given_up.add(failed.len());
-        let scanned = self.clone().scan(failed.into_iter().flat_map(|task| task.blocks.clone()).collect());
-        Ok(stream::iter(batches).map(|batch| Ok(PartialStates::of_batch(batch, false))).chain(scanned).boxed())
-    }
-
-    /// The summary of just the task's rows, if one can be had. It takes the blocks of the difference from `blocks`.
-    async fn update(
-        &self,
-        CandidateDefinition { stats, .. }: &CandidateDefinition,
-        recipe: &Recipe,
-        task: &SummaryTask,
-        difference: &Difference,
-        blocks: &mut Blocks,
-    ) -> Result<Option<Arc<Summary>>> {
-        if difference.added.is_empty() && difference.taken_back.is_empty() {
-            return Ok(task.from.clone());
-        }
-        let mut timings = BlockTimings::default();
-        let id = &task.blocks[0].id;
-        let rows = rows_of(&task.blocks);
-        let added = self.aggregate(recipe, blocks, difference.added.len(), &mut timings).await?;
-        let taken_back = self.aggregate(recipe, blocks, difference.taken_back.len(), &mut timings).await?;
-        let groups = added.as_ref().map_or(rows as usize, |added| added.as_ref().map_or(0, RecordBatch::num_rows));
-
-        let timer = self.time.timer();
-        let layers = || -> Result<Vec<Layer>> {
-            let mut layers = task.from.as_ref().map_or(Vec::new(), |from| from.layers.clone());
-            for (aggregated, sign) in [(added?, Sign::Added), (taken_back?, Sign::TakenBack)] {
-                layers.extend(aggregated.map(|aggregated| recipe.layer(&aggregated, sign)).transpose()?);
-            }
-            if is_worth_flattening(&layers.iter().map(Layer::groups).collect_vec())
-                || recipe.has_extremes() && layers.len() > 1
-            {
-                layers = vec![recipe.flatten(&layers, id, &self.memory)?];
-            }
-            Ok(layers)
-        };
-        let summary = layers().ok().map(|layers| Arc::new(Summary::new(&task.blocks, layers)));
-        timer.done();
-
-        if task.from.is_none() {
-            let mut rates = stats.rates.lock();
-            timings.update(&mut rates.aggregate_ns);
-            rates.groups.observe(groups as f64, rows);
-        }
-        self.query.cache.amend(stats, id.part.id, |account| match &summary {
-            Some(summary) => account.keep(summary.clone()),
-            None => account.summaries.clear(),
-        });
-        Ok(summary)
-    }
-
-    /// The groups of the next `count` blocks, if they have any. Only a failure to read them is the outer error.
-    async fn aggregate(
-        &self,
-        recipe: &Recipe,
-        blocks: &mut Blocks,
-        count: usize,
-        timings: &mut BlockTimings,
-    ) -> Result<Result<Option<RecordBatch>>> {
-        if count == 0 {
-            return Ok(Ok(None));
-        }
-        let mut groups = recipe.aggregate.start(&self.memory);
-        let mut blocks = blocks.take(count);
-        while let Some(block) = blocks.try_next().await.map_err(to_datafusion)? {
-            let _timer = self.time.timer();
-            let start = Instant::now();
-            let rows = block.id.rows;
-            groups = groups.and_then(|mut groups| {
-                recipe.aggregate.add(&mut groups, block)?;
-                timings.push(start, rows);
-                if groups.is_full() || groups.size_bytes() > MAX_AGGREGATE_BYTES {
-                    exec_err!("too many groups")
-                } else {
-                    Ok(groups)
+        match answered {
+            Ok(Some((groups, corrected_rows))) => {
+                // Nothing about a forced summary depends on timings, so that a simulation can be replayed.
+                if self.query.mode != Reuse::Always {
+                    demand.state.lock().ledger.note_saving(*saved_ns);
                 }
-            });
+                let rows = difference.shared.iter().map(|it| it.wanted.live_rows_in(&it.ranges)).sum();
+                self.counters.count(rows, corrected_rows);
+                return Ok(SummaryOutcome::Groups(groups));
+            }
+            Ok(None) => {}
+            Err(error) => {
+                tracing::debug!(%error, "a query scans, though it has a summary");
+                demand.state.lock().spoil();
+            }
         }
-        let _timer = self.time.timer();
-        Ok(groups.and_then(|mut groups| groups.finish()).map(|batch| (batch.num_rows() > 0).then_some(batch)))
+        self.counters.given_up.add(1);
+        counter!("silt_reuse_summaries_given_up_total").increment(1);
+        self.query.chain.scan().plan_slices(slices, usize::MAX).map(SummaryOutcome::Blocks)
     }
+
+    /// Also says how many rows were read to correct it. It is `None` if an extreme has been lost.
+    async fn answer(&self) -> Result<Option<(RecordBatch, u64)>> {
+        let Reused { definition, summary, .. } = &*self.reused;
+        let scan = self.query.chain.scan();
+        let reader =
+            FileRows { reader: scan.reader().clone(), scan: scan.spec().clone(), priority: ReadPriority::Query };
+        let (corrections, rows) = self.corrections(&reader).await?;
+        let runs = [&summary.runs[..], &corrections[..]].concat();
+        let keys = &self.query.grouping.asked.keys;
+        let groups = query_groups(definition, keys, &self.block_filter, &runs, &self.memory).await?;
+        let Some(groups) = self.with_extremes(groups, &reader).await? else { return Ok(None) };
+        Ok(Some((definition.measures.states(&groups, keys.len(), &self.schema)?, rows)))
+    }
+
+    async fn with_extremes(&self, mut groups: RecordBatch, reader: &FileRows) -> Result<Option<RecordBatch>> {
+        let Reused { definition, demand, difference, .. } = &*self.reused;
+        let (keys, block_filter) = (&self.query.grouping.asked.keys[..], &self.block_filter);
+        let lost = definition.measures.lost_extremes(&groups, keys.len())?;
+        if lost.is_empty() {
+            return Ok(Some(groups));
+        }
+        let pieces = difference.shared.iter().map(|it| (it.wanted.clone(), it.ranges.clone())).collect();
+        let repair = ExtremeRepair { definition, keys, block_filter, reader, pieces, memory: &self.memory };
+        let mut found = Vec::new();
+        for (measure, lost) in &lost {
+            let Some([known, peaks]) = Box::pin(repair.run(&groups, *measure, lost)).await? else { break };
+            groups = known;
+            found.push(peaks);
+        }
+        let is_found = found.len() == lost.len();
+        let mut state = demand.state.lock();
+        if state.ledger.note_repair(is_found) {
+            state.spoil();
+        }
+        drop(state);
+        self.counters.repaired.add(is_found.into());
+        counter!("silt_reuse_summaries_repaired_total").increment(is_found.into());
+        Ok(is_found.then(|| concat_batches(&groups.schema(), found.iter().chain([&groups]))).transpose()?)
+    }
+
+    async fn corrections(&self, reader: &FileRows) -> Result<(Vec<GroupRun>, u64)> {
+        let Reused { definition, difference, .. } = &*self.reused;
+        let Some(recipe) = Recipe::of_query(definition, &self.query.chain, None).map(Arc::new) else {
+            return exec_err!("the query's corrections cannot be planned");
+        };
+        let partitions = self.query.chain.scan().spec().partitions;
+        let portions = difference.portions((difference.changed_rows() / TASK_CHANGES).clamp(1, partitions as u64));
+        let spawn = |portion: Range<usize>| {
+            let (reused, recipe, reader) = (self.reused.clone(), recipe.clone(), reader.clone());
+            let memory = self.memory.new_empty();
+            SpawnedTask::spawn(async move {
+                changes_in(&reused.difference.shared[portion], &recipe, &reader, &memory).await
+            })
+        };
+        let others = Vec::from_iter(portions[1..].iter().cloned().map(spawn));
+
+        let mut surplus = recipe.start(Sign::TakenBack, &self.memory);
+        let mut rows = reader.add_live(&difference.surplus, &mut surplus).await?;
+        let mut runs = vec![surplus.finish()?];
+        let mut changes =
+            vec![changes_in(&difference.shared[portions[0].clone()], &recipe, reader, &self.memory).await?];
+        for task in others {
+            changes.push(task.join_unwind().await.map_err(|error| to_datafusion(Error::retry(error)))??);
+        }
+        for (own_runs, own_rows) in changes {
+            runs.extend(own_runs);
+            rows += own_rows;
+        }
+        Ok((runs, rows))
+    }
+}
+
+/// The runs of the rows that are live in only the summary or only the query, and how many those are.
+async fn changes_in(
+    shared: &[SharedRows],
+    recipe: &Recipe,
+    reader: &FileRows,
+    memory: &MemoryReservation,
+) -> Result<([GroupRun; 2], u64)> {
+    let mut sums = [Sign::Added, Sign::TakenBack].map(|sign| recipe.start(sign, memory));
+    let (mut batches, mut rows) = ([RowBatch::default(), RowBatch::default()], 0);
+    for SharedRows { ranges, counted, wanted, .. } in shared {
+        // A query may be older than the summary, and then wants rows that have since died.
+        let (side, changed) = match counted.part.dead <= wanted.part.dead {
+            true => (1, died_between(counted, wanted, ranges)?),
+            false => (0, died_between(wanted, counted, ranges)?),
+        };
+        rows += changed.len() as u64;
+        for positions in changed.chunks(BLOCK_ROWS as usize) {
+            if let Some(full) = batches[side].push(&wanted.part, positions) {
+                add_batch(reader, &full, &mut sums[side]).await?;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+    for (batch, sum) in batches.iter().zip(&mut sums) {
+        add_batch(reader, batch, sum).await?;
+    }
+    let [added, taken_back] = sums;
+    Ok(([added.finish()?, taken_back.finish()?], rows))
+}
+
+async fn add_batch(reader: &FileRows, batch: &RowBatch, sum: &mut SignedSum<'_>) -> Result<()> {
+    if batch.rows == 0 {
+        return Ok(());
+    }
+    let vectors = reader.gather(batch, sum.columns()).await?;
+    sum.add(batch.rows, None, vectors)
 }
 
 /// What `EXPLAIN ANALYZE` says of reuse on one node.
 #[derive(Clone)]
 pub struct ReuseCounters {
-    made: Count,
     reused: Count,
     given_up: Count,
-    /// The live rows that reused summaries stood for, and how many rows were read to correct them.
+    repaired: Count,
+    /// About how many live rows the summary stood for, and how many rows were read to correct it.
     rows_reused: Count,
     rows_corrected: Count,
 }
@@ -208,26 +270,21 @@ impl ReuseCounters {
     pub fn register(metrics: &ExecutionPlanMetricsSet) -> Self {
         let counter = |name: &'static str| MetricBuilder::new(metrics).global_counter(name);
         Self {
-            made: counter("summaries_made"),
             reused: counter("summaries_reused"),
             given_up: counter("summaries_given_up"),
+            repaired: counter("summaries_repaired"),
             rows_reused: counter("rows_reused"),
             rows_corrected: counter("rows_corrected"),
         }
     }
 
-    fn count(&self, task: &SummaryTask, difference: &Difference) {
-        let add = |count: &Count, name: &'static str, amount: usize| {
-            count.add(amount);
-            counter!(name).increment(amount as u64);
+    fn count(&self, rows: u64, corrected_rows: u64) {
+        let add = |count: &Count, name: &'static str, amount: u64| {
+            count.add(amount as usize);
+            counter!(name).increment(amount);
         };
-        let live_rows = |blocks: &[PlannedBlock]| blocks.iter().map(|block| block.live_rows as usize).sum::<usize>();
-        if task.from.is_none() {
-            return add(&self.made, "silt_reuse_summaries_made_total", 1);
-        }
-        let corrected = live_rows(&difference.added) + live_rows(&difference.taken_back);
         add(&self.reused, "silt_reuse_summaries_reused_total", 1);
-        add(&self.rows_reused, "silt_reuse_rows_reused_total", live_rows(&task.blocks));
-        add(&self.rows_corrected, "silt_reuse_rows_corrected_total", corrected);
+        add(&self.rows_reused, "silt_reuse_rows_reused_total", rows);
+        add(&self.rows_corrected, "silt_reuse_rows_corrected_total", corrected_rows);
     }
 }

@@ -15,7 +15,7 @@ use silt_node::settings::Settings;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use self::policy::Policy;
+use self::policy::ScalingPolicy;
 use super::daemon::Daemon;
 use super::plan::{AutoscaleRange, ClusterSpec, Tier};
 use super::{ClusterDir, readiness, scale};
@@ -44,7 +44,7 @@ impl Autoscaler {
         let settings = Settings::default().with(&plan.overrides)?;
         let http = node::serve_http(process::listen(&me.http).await?, vitals, settings.clone())?;
 
-        let mut policy = Policy::new(settings.autoscale);
+        let mut policy = ScalingPolicy::new(settings.autoscale);
         let began = Instant::now();
         let steer = async {
             while stop.run_until_cancelled(sleep(LOOK_EVERY)).await.is_some() {
@@ -59,7 +59,7 @@ impl Autoscaler {
         }
     }
 
-    async fn look(&self, policy: &mut Policy, now: Duration, stop: &CancellationToken) -> Result<()> {
+    async fn look(&self, policy: &mut ScalingPolicy, now: Duration, stop: &CancellationToken) -> Result<()> {
         let mut plan = ClusterSpec::load(&self.cluster.dir)?;
         let Some(bounds) = plan.autoscale else { return Ok(()) };
         let pool = &Tier::default_pool();

@@ -25,7 +25,7 @@ enum QueueLevel {
 }
 
 #[derive(Default)]
-pub struct Policy {
+pub struct ScalingPolicy {
     settings: AutoscaleSettings,
     level: QueueLevel,
     /// When the level, or the number of nodes, last changed.
@@ -36,7 +36,7 @@ pub struct Policy {
     backoffs: u32,
 }
 
-impl Policy {
+impl ScalingPolicy {
     pub fn new(settings: AutoscaleSettings) -> Self {
         Self { settings, ..Self::default() }
     }
@@ -89,7 +89,7 @@ mod tests {
 
     /// Looks once a second, from 2 nodes. `waiting` is told the second and the nodes. Returns each change.
     fn changes(seconds: u64, waiting: impl Fn(u64, u16) -> Option<f64>) -> Vec<(u64, u16)> {
-        let (mut policy, mut nodes) = (Policy::default(), 2);
+        let (mut policy, mut nodes) = (ScalingPolicy::default(), 2);
         let look = |second| {
             let bounds = AutoscaleRange { min: 2, max: 24 };
             let wanted = policy.wanted(Duration::from_secs(second), nodes, waiting(second, nodes), bounds);

@@ -4,8 +4,8 @@ use futures::FutureExt;
 use silt_core::{Result, UnixMillis};
 use tokio::time::Instant;
 
+use super::marking::RowMarking;
 use super::{FollowedTopic, TopicFollower, Turn};
-use crate::changes::SentChange;
 use crate::kafka::batches::{KafkaRecord, KeyChangeHalf};
 use crate::kafka::envelope::TopicChange;
 use crate::kafka::key_changes::{PAIR_RECORDS, WaitingHalf};
@@ -87,27 +87,37 @@ impl TopicFollower<'_> {
         let other_offset = other.offset;
         // The table grows before either half is passed. An error of the other half comes again when that is taken.
         let other = self.topics[place].records.read(&other, &own.stamp.version).unwrap_or(TopicChange::Nothing);
-        let mut created = None;
-        for change in [self.read_first(index)?, other] {
+        let other = (other, self.topics[place].records.sent_columns.clone());
+        let first = (self.read_first(index)?, self.topics[place].records.sent_columns.clone());
+        let (mut created, mut old_key) = (None, None);
+        for (change, columns) in [first, other] {
             match change {
-                TopicChange::Outgrown(found) => {
-                    return Ok(match self.grow(index, *found).boxed().await? {
+                TopicChange::Outgrown(declared) => {
+                    return Ok(match self.grow(index, declared).boxed().await? {
                         Turn::Done if partner != index => Turn::Met(partner),
                         turn => turn,
                     });
                 }
-                TopicChange::Upsert(row) => created = Some(row),
+                TopicChange::Upsert(row) => created = Some((row, columns)),
+                TopicChange::Delete(key) => old_key = Some(key),
                 _ => {}
             }
+        }
+        // Either of these may commit, so they come before the halves are passed.
+        let mut marking = RowMarking::default();
+        if let Some((row, columns)) = &created {
+            if let Some(ending) = self.follow_columns(index, columns, None).boxed().await? {
+                return Ok(Turn::Ends(ending));
+            }
+            marking = self.marking(index, columns, old_key.as_ref(), row).boxed().await?;
         }
         let [deleting, creating] = if own.half == KeyChangeHalf::Delete { [index, partner] } else { [partner, index] };
         // A second try must reach both halves, to meet the same error.
         self.readers[partner].tried = other_offset + 1;
-        self.check_delete(deleting, created.as_ref()).await?;
+        self.check_delete(deleting, created.as_ref().map(|(row, _)| row)).await?;
         let old = self.take_half(deleting)?;
         let new = self.take_half(creating)?;
-        self.doubt_moved_values(place, &own.stamp, &new);
-        self.write(place, SentChange::new(Some(old), Some(new))).await?;
+        self.write(place, marking.change(Some(old), new)).await?;
         Ok(if partner == index { Turn::Done } else { Turn::Met(partner) })
     }
 

@@ -25,28 +25,30 @@ use silt_core::catalog::ChangeVersion;
 use silt_core::{Result, TableId};
 
 pub(super) use self::recent::PartitionTail;
-use self::recent::RecentKeys;
+use self::recent::{RecentKeys, RecentRows};
 use super::partition::PartitionReader;
 use super::position::PutOffChanges;
 use super::stamp::{
-    RecordKind, RecordStamp, TopicNaming, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres,
-    may_be_the_rest, precedes, sort_key,
+    RecordKind, RecordStamp, compare, compare_at_best, goes_on_from, is_outdated_by, is_postgres, may_be_the_rest,
+    precedes, sort_key,
 };
 use crate::run::cannot_follow;
 
 /// In place of a partition, these have the marks of the topic's `TRUNCATE`s and of its snapshots.
 const TRUNCATES: i32 = -1;
 const SNAPSHOTS: i32 = -2;
-/// These have a mark for each of the database's tables that has rows in the topic, by the hash of its name in place of a log.
+/// These have the last row of each of the database's tables that has any in the topic, by the hash of its name in place of a log.
 const TABLES: i32 = -3;
-/// This has a mark once one of those has been truncated, until all have been.
-const PARTIAL_TRUNCATES: i32 = -4;
 /// This has a mark once a snapshot of the table has reached its end, or has been incremental.
 const SNAPSHOT_ENDS: i32 = -5;
-/// These have the last snapshot of one reading, unless that was the first thing in its log.
+/// These have the last snapshot that may have been a blocking one.
 const LATER_SNAPSHOTS: i32 = -6;
 /// This has a mark once two connectors of the source are known to have [one name](super::log_ends).
 const NAMESAKES: i32 = -7;
+/// These have a mark once the last `TRUNCATE` of a log has removed only its own sender's rows, as all do since data version 18.
+const SENDER_TRUNCATES: i32 = -8;
+/// These have the time at which Debezium sent the last row of an incremental snapshot, if the topic has several partitions.
+const INCREMENTAL_ROWS: i32 = -9;
 /// Connect takes longer than this to start again after it has lost records.
 const RESTART_MICROS: u64 = 1_000_000;
 const MAX_MARKS: usize = 30_000;
@@ -62,8 +64,6 @@ pub(super) enum RecordVerdict {
     NeedsLookup,
     /// It is a `TRUNCATE`, and the table already has changes from after it.
     LateTruncate,
-    /// It is a `TRUNCATE` of one of the tables that share the topic, and nothing tells which rows are that one's.
-    PartialTruncate,
     /// Debezium has begun its first snapshot again, and will send no delete for the rows that have gone since its last try.
     /// The follower must still check that against the topic.
     SnapshotRestarts,
@@ -113,13 +113,15 @@ pub(super) struct TakenChanges {
     /// By log, the time of the latest change.
     latest_micros: BTreeMap<u32, u64>,
     recent: RecentKeys,
+    recent_rows: RecentRows,
     /// By log, until that has a new change.
     found: BTreeMap<u32, LookedUpKeys>,
     may_recall: bool,
     /// The partitions' marks at the recall. What that read may have been repeats, so it proves no earlier change to be new.
     recalled_marks: Vec<ChangeVersion>,
     has_all_rows: bool,
-    may_have_older_rows: bool,
+    /// By sender, its last `TRUNCATE`.
+    truncations: BTreeMap<u32, ChangeVersion>,
     /// Whether it has taken records and has no marks, as after an upgrade.
     lacks_marks: bool,
     /// The `TRUNCATE` that this copy starts from, until that has been reached.
@@ -131,8 +133,7 @@ pub(super) struct TopicFacts {
     pub has_passed_records: bool,
     /// Whether all the table's rows are from the topic, and none of its records is skipped.
     pub has_all_rows: bool,
-    /// Whether the table may have rows from before its marks, as after an upgrade.
-    pub may_have_older_rows: bool,
+    pub truncations: BTreeMap<u32, ChangeVersion>,
     pub truncation: Option<ChangeVersion>,
     pub recent_keys: usize,
 }
@@ -169,9 +170,10 @@ impl TakenChanges {
             uncommitted: BTreeSet::new(),
             latest_micros,
             recent,
+            recent_rows: RecentRows::default(),
             found: BTreeMap::new(),
             has_all_rows: facts.has_all_rows,
-            may_have_older_rows: facts.may_have_older_rows,
+            truncations: facts.truncations,
             recalled_marks: Vec::new(),
             may_recall: facts.has_passed_records,
             lacks_marks: facts.has_passed_records && marks.is_empty(),
@@ -248,7 +250,7 @@ impl TakenChanges {
                 return Ok(RecordVerdict::Reset { has_lost_nothing });
             }
         }
-        for truncation in self.marks_of(TRUNCATES) {
+        for truncation in self.truncations_of(stamp.table) {
             let is_undone = match compare(version, truncation) {
                 // A database that has gone back is read at an early position.
                 Some(order) if version.is_snapshot => {
@@ -266,43 +268,38 @@ impl TakenChanges {
             }
         }
         Ok(match stamp.key {
-            _ if stamp.kind == RecordKind::Truncate && self.may_be_partial(stamp) => RecordVerdict::PartialTruncate,
-            _ if stamp.kind == RecordKind::Truncate => self.judge_truncate(version),
+            _ if stamp.kind == RecordKind::Truncate => self.judge_truncate(stamp),
             _ if version.is_snapshot && self.restarts_snapshot(stamp) => RecordVerdict::SnapshotRestarts,
             Some(key) if version.is_snapshot => self.judge_snapshot_row(key, version, own),
+            Some(key) if is_ordered && let Some(verdict) = self.judge_beside_rows(key, version, reader) => verdict,
             Some(key) if is_ordered && !is_later_in_time => self.judge_change(key, stamp, reader),
             _ => RecordVerdict::New,
         })
-    }
-
-    /// Whether every record so far is from the same connector and database.
-    pub fn has_only_log(&self, log: u32) -> bool {
-        self.marks.range((SNAPSHOTS, 0)..).all(|(&(_, own), _)| own == log)
     }
 
     pub fn has_other_tables(&self, stamp: &RecordStamp) -> bool {
         self.marks_of(TABLES).any(|it| it.log != stamp.table)
     }
 
-    /// Whether the mirror may have rows that this `TRUNCATE` leaves. No mark tells which tables sent its older rows.
-    fn may_be_partial(&self, stamp: &RecordStamp) -> bool {
-        if self.has_other_tables(stamp) {
-            return true;
+    /// The latest change from the record's sender, if that is known to be in the same log.
+    pub fn last_change_from(&self, stamp: &RecordStamp) -> Option<ChangeVersion> {
+        let log = Some(stamp.version.log).filter(|&log| log != 0)?;
+        if !self.has_other_tables(stamp) {
+            return self.marks_in(log).copied().max_by_key(sort_key);
         }
-        let at_micros = stamp.version.changed_at_micros;
-        let knows_senders = !self.may_have_older_rows || self.marks_of(TRUNCATES).next().is_some();
-        let is_last_of_several = |own: &Mark| {
-            own.latest_micros < at_micros
-                && self.marks.get(&(PARTIAL_TRUNCATES, 0)).is_some_and(|it| it.latest_micros == at_micros)
-        };
-        let own = self.marks.get(&(TABLES, stamp.table));
-        !(knows_senders
-            || stamp.topic_naming == TopicNaming::Qualified
-            || own.is_some_and(|own| stamp.topic_naming == TopicNaming::Unqualified || is_last_of_several(own)))
+        let last =
+            self.marks.get(&(TABLES, stamp.table)).filter(|it| it.latest_micros == it.version.changed_at_micros)?;
+        (last.latest_micros >= stamp.version.changed_at_micros).then_some(ChangeVersion { log, ..last.version })
+    }
+
+    /// Those that have removed the sender's rows.
+    fn truncations_of(&self, sender: u32) -> impl Iterator<Item = &ChangeVersion> {
+        let own = self.truncations.get(&sender).filter(|it| self.marks.contains_key(&(TRUNCATES, it.log)));
+        self.marks_of(TRUNCATES).filter(|it| !self.marks.contains_key(&(SENDER_TRUNCATES, it.log))).chain(own)
     }
 
     /// That of the record's key, if it is recent.
-    pub fn last_change_of(&self, stamp: &RecordStamp) -> Option<ChangeVersion> {
+    fn last_change_of(&self, stamp: &RecordStamp) -> Option<ChangeVersion> {
         self.recent.get(stamp.key?).copied()
     }
 
@@ -320,7 +317,17 @@ impl TakenChanges {
         self.coming_truncation.is_some_and(|it| compare_at_best(version, &it) == Equal)
     }
 
-    fn judge_truncate(&self, version: &ChangeVersion) -> RecordVerdict {
+    fn judge_truncate(&self, stamp: &RecordStamp) -> RecordVerdict {
+        let version = &stamp.version;
+        let is_after_own_row = |last: &ChangeVersion| {
+            last.sent_at_micros > version.sent_at_micros
+                || (last.changed_at_micros >= version.changed_at_micros
+                    && precedes(version, &ChangeVersion { log: version.log, ..*last }))
+        };
+        let is_shared = self.has_other_tables(stamp) || self.truncations.keys().any(|&sender| sender != stamp.table);
+        if is_shared && !self.mark(TABLES, stamp.table).is_some_and(is_after_own_row) {
+            return RecordVerdict::New;
+        }
         let is_after = |mark: &Mark| match compare(version, &mark.version) {
             _ if self.partitions > 1 => compare_at_best(version, &mark.version) != Greater,
             order => order == Some(Less) && !mark.version.is_snapshot,
@@ -406,14 +413,13 @@ impl TakenChanges {
             self.note_rows_of(stamp);
         }
         if stamp.ends_snapshot || (version.is_snapshot && !stamp.is_of_one_read) {
-            self.set_flag(SNAPSHOT_ENDS);
-        }
-        if version.is_snapshot && stamp.is_of_one_read {
-            self.note_reading(stamp);
+            self.set_flag(SNAPSHOT_ENDS, 0);
         }
         match stamp.kind {
             RecordKind::Truncate => {
-                self.remove_marks(|(partition, _)| [TABLES, PARTIAL_TRUNCATES].contains(&partition));
+                self.remove_marks(|of| of == (TABLES, stamp.table));
+                self.set_flag(SENDER_TRUNCATES, version.log);
+                self.truncations.insert(stamp.table, *version);
                 self.coming_truncation = None;
                 self.raise_mark(TRUNCATES, version);
             }
@@ -422,7 +428,10 @@ impl TakenChanges {
                 self.remove_marks(|(own, log)| own == partition && log != 0);
                 self.note_key(stamp);
             }
-            _ if version.is_snapshot => self.raise_mark(SNAPSHOTS, version),
+            _ if version.is_snapshot => {
+                self.raise_mark(SNAPSHOTS, version);
+                self.note_incremental_row(stamp);
+            }
             _ => {
                 if self.is_later_in_time(version) {
                     self.found.remove(&version.log);
@@ -445,21 +454,14 @@ impl TakenChanges {
 
     fn note_rows_of(&mut self, stamp: &RecordStamp) {
         let mark = self.marks.entry((TABLES, stamp.table)).or_default();
-        mark.version.log = stamp.table;
-        // It is never zero, which would not be stored. A snapshot's time is by another clock.
-        mark.latest_micros =
-            mark.latest_micros.max(if stamp.version.is_snapshot { 0 } else { stamp.version.changed_at_micros }).max(1);
-        self.uncommitted.insert((TABLES, stamp.table));
-    }
-
-    /// A `TRUNCATE` of a partitioned table comes as one for each partition, and the last of them empties the mirror.
-    pub fn note_partial_truncate(&mut self, stamp: &RecordStamp) {
-        let at_micros = stamp.version.changed_at_micros;
-        if self.marks.get(&(TABLES, stamp.table)).is_some_and(|mark| mark.latest_micros < at_micros) {
-            self.remove_marks(|of| of == (TABLES, stamp.table));
+        if mark.version.log != stamp.table || stamp.version.sent_at_micros >= mark.version.sent_at_micros {
+            // A mark with only zeros would not be stored.
+            *mark = Mark {
+                version: ChangeVersion { log: stamp.table, is_snapshot: false, ..stamp.version },
+                latest_micros: if stamp.version.is_snapshot { 1 } else { stamp.version.changed_at_micros.max(1) },
+            };
         }
-        self.marks.entry((PARTIAL_TRUNCATES, 0)).or_default().latest_micros = at_micros.max(1);
-        self.uncommitted.insert((PARTIAL_TRUNCATES, 0));
+        self.uncommitted.insert((TABLES, stamp.table));
     }
 
     pub fn has_namesakes(&self) -> bool {
@@ -468,13 +470,13 @@ impl TakenChanges {
 
     pub fn note_namesakes(&mut self) {
         if !self.has_namesakes() {
-            self.set_flag(NAMESAKES);
+            self.set_flag(NAMESAKES, 0);
         }
     }
 
-    fn set_flag(&mut self, flag: i32) {
-        self.marks.entry((flag, 0)).or_default().latest_micros = 1;
-        self.uncommitted.insert((flag, 0));
+    fn set_flag(&mut self, flag: i32, log: u32) {
+        self.marks.entry((flag, log)).or_default().latest_micros = 1;
+        self.uncommitted.insert((flag, log));
     }
 
     /// Whether Connect has got as far again, or its database has gone on in another log.
@@ -489,10 +491,6 @@ impl TakenChanges {
 
     pub fn has_positions(&self) -> bool {
         self.marks.range((SNAPSHOTS, 0)..).any(|(&(_, log), _)| log != 0)
-    }
-
-    pub fn has_truncated_rows(&self) -> bool {
-        self.marks.contains_key(&(PARTIAL_TRUNCATES, 0))
     }
 
     fn remove_marks(&mut self, is_chosen: impl Fn((i32, u32)) -> bool) {

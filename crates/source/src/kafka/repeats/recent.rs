@@ -44,6 +44,26 @@ impl RecentKeys {
     }
 }
 
+/// When Debezium sent the latest rows of incremental snapshots, by their keys.
+#[derive(Default)]
+pub(super) struct RecentRows {
+    newer: HashMap<u64, u64>,
+    older: HashMap<u64, u64>,
+}
+
+impl RecentRows {
+    pub fn sent_at_micros(&self, key: u64) -> Option<u64> {
+        self.newer.get(&key).or_else(|| self.older.get(&key)).copied()
+    }
+
+    pub fn insert(&mut self, key: u64, sent_at_micros: u64, capacity: usize) {
+        if self.newer.len() >= capacity {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        self.newer.insert(key, sent_at_micros.max(self.sent_at_micros(key).unwrap_or(0)));
+    }
+}
+
 impl TakenChanges {
     /// How many of each partition's last records [`Self::recall`] has room for.
     pub fn records_to_recall(&self) -> i64 {
@@ -72,6 +92,7 @@ impl TakenChanges {
         if self.lacks_marks {
             self.recall_senders(&tails);
         }
+        tails.iter().flat_map(|tail| &tail.stamps).for_each(|stamp| self.note_incremental_row(stamp));
         self.recent = RecentKeys { capacity: self.recent.capacity, ..RecentKeys::default() };
         for PartitionTail { partition, is_whole, stamps } in tails {
             let mut seen = BTreeMap::<u32, Mark>::new();

@@ -2,8 +2,18 @@
 
 use silt_core::catalog::ChangeVersion;
 
-use super::{LATER_SNAPSHOTS, Mark, RecordVerdict, SNAPSHOT_ENDS, SNAPSHOTS, TRUNCATES, TakenChanges};
-use crate::kafka::stamp::{READING_MICROS, RecordStamp, SLOW_READING_MICROS, is_postgres, precedes, read_at_micros};
+use super::{
+    INCREMENTAL_ROWS, LATER_SNAPSHOTS, Mark, RecordVerdict, SNAPSHOT_ENDS, SNAPSHOTS, TRUNCATES, TakenChanges,
+};
+use crate::kafka::partition::PartitionReader;
+use crate::kafka::stamp::{READING_MICROS, RecordStamp, SLOW_READING_MICROS, precedes, read_at_micros};
+
+/// A snapshot has the time at which its transaction began. If Debezium stalled then, only its first row shows that it had read.
+fn read_by_micros(reading: &Mark) -> u64 {
+    let first_row_micros =
+        reading.version.sent_at_micros.min(reading.latest_micros.saturating_add(SLOW_READING_MICROS));
+    first_row_micros.max(reading.latest_micros.saturating_add(READING_MICROS))
+}
 
 impl TakenChanges {
     /// A snapshot that a signal asks for looks the same, and may have only some of the rows. So the earlier one must be unfinished.
@@ -16,16 +26,9 @@ impl TakenChanges {
             && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))
     }
 
-    /// Whether this may be the first row of a snapshot that Debezium makes because it has no position, or cannot go on from it.
-    pub fn may_begin_anew(&self, stamp: &RecordStamp, is_of_new_task_run: bool) -> bool {
-        let has_changes = self.latest_micros.contains_key(&stamp.version.log);
-        let lacks_position = if is_postgres(&stamp.version) { stamp.is_understated } else { !has_changes };
-        // Kafka may have deleted the earlier snapshot before the upgrade.
-        let follows_unknown_one = self.may_have_older_rows && self.marks_of(SNAPSHOTS).next().is_none();
-        stamp.is_of_one_read
-            && (is_of_new_task_run
-                || (stamp.is_understated && follows_unknown_one)
-                || (lacks_position && self.marks_of(SNAPSHOTS).any(|earlier| precedes(earlier, &stamp.version))))
+    /// Whether this is a row of the last snapshot so far.
+    pub fn continues_snapshot(&self, row: &ChangeVersion) -> bool {
+        self.mark(SNAPSHOTS, row.log).is_some_and(|last| last.position == row.position)
     }
 
     /// Connect's producer may send a batch twice. The changes in it are dropped as repeats, so the rows before them must be too.
@@ -45,16 +48,38 @@ impl TakenChanges {
         }
     }
 
-    pub(super) fn note_reading(&mut self, stamp: &RecordStamp) {
-        let row = &stamp.version;
+    pub(super) fn note_incremental_row(&mut self, RecordStamp { key, version, is_of_one_read, .. }: &RecordStamp) {
+        let Some(key) =
+            key.filter(|_| version.is_snapshot && !is_of_one_read && version.log != 0 && self.partitions > 1)
+        else {
+            return;
+        };
+        self.recent_rows.insert(key, version.sent_at_micros, self.recent.capacity);
+        let last_micros = &mut self.marks.entry((INCREMENTAL_ROWS, version.log)).or_default().latest_micros;
+        *last_micros = version.sent_at_micros.max(*last_micros);
+        self.uncommitted.insert((INCREMENTAL_ROWS, version.log));
+    }
+
+    /// A row of an incremental snapshot has every change that Debezium sent before it. If its key has moved to another partition,
+    /// such a change may come after it. Half of a change of key is still needed for the other half.
+    pub(super) fn judge_beside_rows(
+        &self,
+        key: u64,
+        change: &ChangeVersion,
+        reader: &PartitionReader,
+    ) -> Option<RecordVerdict> {
+        self.marks.get(&(INCREMENTAL_ROWS, change.log)).filter(|last| change.sent_at_micros < last.latest_micros)?;
+        reader.first().filter(|(record, _)| record.half.is_none())?;
+        match self.recent_rows.sent_at_micros(key) {
+            Some(row_micros) => (change.sent_at_micros < row_micros).then_some(RecordVerdict::Outdated),
+            None => (self.may_recall && !self.recent.has_forgotten).then_some(RecordVerdict::NeedsRecall),
+        }
+    }
+
+    /// This row of a snapshot that may be a blocking one has been written.
+    pub fn note_reading(&mut self, row: &ChangeVersion) {
         let of = (LATER_SNAPSHOTS, row.log);
-        // The first transaction after a first snapshot may have a lower position, and so be taken before some of its rows.
-        let is_overtaken =
-            || stamp.is_understated && self.marks_in(row.log).all(|mark| mark.sent_at_micros > row.sent_at_micros);
-        let is_later = self.marks.contains_key(&of)
-            || (self.latest_micros.contains_key(&row.log) && !is_overtaken())
-            || self.mark(SNAPSHOTS, row.log).is_some_and(|earlier| earlier.position != row.position);
-        if is_later && row.log != 0 && read_at_micros(row) > 0 {
+        if row.log != 0 && read_at_micros(row) > 0 {
             let reading = self.marks.entry(of).or_default();
             if reading.latest_micros != read_at_micros(row) {
                 reading.version.sent_at_micros = row.sent_at_micros;
@@ -68,18 +93,62 @@ impl TakenChanges {
         self.marks.get(&(LATER_SNAPSHOTS, change.log)).filter(|_| !change.is_snapshot)
     }
 
-    /// Whether this is a change that an earlier snapshot is likely to have had already.
-    pub fn is_replayed(&self, version: &ChangeVersion) -> bool {
-        let reading = self.reading_before(version);
-        reading.is_some_and(|it| version.changed_at_micros <= it.latest_micros.saturating_add(READING_MICROS))
+    /// Whether this is a change that an earlier snapshot may have had already.
+    fn may_be_replayed(&self, version: &ChangeVersion) -> bool {
+        self.reading_before(version).is_some_and(|reading| version.changed_at_micros <= read_by_micros(reading))
     }
 
-    /// A snapshot has the time at which its transaction began. If Debezium stalled then, only its first row shows that it had read.
-    pub fn may_be_replayed(&self, version: &ChangeVersion) -> bool {
-        let first_row_micros =
-            |it: &Mark| it.version.sent_at_micros.min(it.latest_micros.saturating_add(SLOW_READING_MICROS));
-        self.is_replayed(version)
-            || self.reading_before(version).is_some_and(|it| version.changed_at_micros <= first_row_micros(it))
+    /// The same for the snapshot that begins with this row, if none of that has been taken yet.
+    pub fn may_be_replayed_early(&self, change: &ChangeVersion, first_row: &ChangeVersion) -> bool {
+        let coming = Mark { version: *first_row, latest_micros: read_at_micros(first_row) };
+        change.log != 0
+            && change.log == first_row.log
+            && !change.is_snapshot
+            && change.changed_at_micros <= read_by_micros(&coming)
+            && self.reading_before(change).map_or(0, |it| it.latest_micros) < coming.latest_micros
+    }
+
+    /// Whether the partition has had a change that was made after its log's last snapshot had been read.
+    pub fn is_past_replay(&self, partition: i32, log: u32) -> bool {
+        self.marks.get(&(partition, log)).is_some_and(|mark| {
+            self.marks.get(&(LATER_SNAPSHOTS, log)).is_none_or(|reading| {
+                read_by_micros(reading) < mark.latest_micros
+                    && reading.version.sent_at_micros <= mark.version.sent_at_micros
+            })
+        })
+    }
+
+    /// The last changes of all such partitions.
+    fn marks_past_replay(&self, log: u32) -> impl Iterator<Item = &ChangeVersion> {
+        let marks = self.marks.range((0, 0)..);
+        marks.filter(move |(of, _)| of.1 == log && self.is_past_replay(of.0, log)).map(|(_, mark)| &mark.version)
+    }
+
+    /// Whether it was committed after a change that the snapshot cannot have had. Its own time may be earlier: MySQL gives that of
+    /// the statement's start, and PostgreSQL reads its clock before it logs a commit. A position may be too low, so Connect must agree.
+    pub fn follows_replay(&self, change: &ChangeVersion) -> bool {
+        self.marks_past_replay(change.log).any(|it| !precedes(change, it) && it.sent_at_micros <= change.sent_at_micros)
+    }
+
+    /// For each log that may have had a blocking snapshot, the last row of a snapshot and the last change of each partition.
+    pub fn records_since_readings(&self) -> impl Iterator<Item = &ChangeVersion> {
+        let lasts = self.marks_of(SNAPSHOTS).chain(self.latest_changes());
+        lasts.filter(|it| self.marks.contains_key(&(LATER_SNAPSHOTS, it.log)))
+    }
+
+    /// When the snapshot was read that this change follows, if it may have been made before that.
+    pub fn replays_reading_of(&self, change: &ChangeVersion) -> Option<u64> {
+        let reading = self.reading_before(change)?;
+        self.may_be_replayed(change).then_some(reading.latest_micros)
+    }
+
+    /// The last change of a log in which every change since the last snapshot may be older than that, with its partition.
+    pub fn unfinished_replays(&self) -> impl Iterator<Item = (i32, &ChangeVersion)> {
+        let lasts = self.marks.range((0, 0)..).map(|(&(partition, _), mark)| (partition, &mark.version));
+        lasts.filter(|(_, last)| {
+            self.reading_before(last).is_some_and(|it| it.version.sent_at_micros <= last.sent_at_micros)
+                && self.marks_past_replay(last.log).next().is_none()
+        })
     }
 
     /// If so, the table may already have what this change does.

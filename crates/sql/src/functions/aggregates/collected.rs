@@ -1,5 +1,5 @@
 //! The last step of the aggregates that the planner computes from an `array_agg` of their values. See
-//! `planner/dialect/collectors.rs`.
+//! `syntax/src/dialect/collectors.rs`.
 
 use std::sync::Arc;
 

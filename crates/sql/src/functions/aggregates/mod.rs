@@ -3,6 +3,7 @@
 pub(super) mod buckets;
 pub mod collected;
 pub(super) mod digest;
+pub(super) mod first_in_order;
 mod moments;
 pub(super) mod offsets;
 pub(super) mod statistics;

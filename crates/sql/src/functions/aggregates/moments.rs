@@ -43,6 +43,20 @@ impl Moments {
         Self { count: 1.0, x, y, products: x.squares + y.squares }
     }
 
+    /// Has the same result as merging the point, and is several times as quick if that is finite, lies on the x axis and has others before it.
+    #[inline(always)]
+    pub fn add(&mut self, point: Self) {
+        let (count, sum) = (self.count + 1.0, self.x.sum + point.x.sum);
+        let gap = point.x.sum * count - sum;
+        let squares = self.x.squares + gap * gap / (count * self.count);
+        // Any overflow or NaN, and a first point, shows in the squares.
+        if squares.is_finite() && point.y.sum == 0.0 && self.y.sum == 0.0 {
+            (self.count, self.x) = (count, Axis { sum, squares });
+        } else {
+            self.merge(point);
+        }
+    }
+
     pub fn merge(&mut self, other: Self) {
         if other.count == 0.0 {
             return;
@@ -95,7 +109,22 @@ impl FromIterator<Moments> for Moments {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
+
+    #[test]
+    fn adding_a_point_is_merging_it() {
+        let values = [0.0, -2.5, 7.0, 1e200, f64::MAX, f64::INFINITY, f64::NAN];
+        for xs in itertools::repeat_n(values, 4).multi_cartesian_product() {
+            let (mut added, mut merged) = (Moments::default(), Moments::default());
+            for (&x, y) in xs.iter().zip([0.0, 1.0, -1.0, 0.0].map(|y| y * f64::from(xs[0] == 7.0))) {
+                added.add(Moments::of_point(x, y));
+                merged.merge(Moments::of_point(x, y));
+            }
+            assert_eq!(format!("{added:?}"), format!("{merged:?}"), "{xs:?}");
+        }
+    }
 
     #[test]
     fn the_moments_do_not_depend_on_how_the_points_were_divided() {

@@ -204,15 +204,23 @@ fn for_each_point(
     filter: Option<&BooleanArray>,
     mut visit: impl FnMut(usize, Moments),
 ) -> Result<()> {
+    let as_floats = |values| cast(values, &DataType::Float64, &TimeZone::utc()).map_err(to_datafusion);
+    let arguments = arguments.iter().map(as_floats).collect::<Result<Vec<_>>>()?;
+    let floats = |index: usize| arguments[index].as_primitive::<Float64Type>().iter();
+    if let ([values], None) = (&arguments[..], filter)
+        && values.null_count() == 0
+    {
+        for (row, &x) in values.as_primitive::<Float64Type>().values().iter().enumerate() {
+            visit(row, Moments::of_point(x, 0.0));
+        }
+        return Ok(());
+    }
     let passed = filter.map(|filter| Vec::from_iter(filter.iter().map(|passes| passes == Some(true))));
     let mut offer = |(row, point): (usize, Option<Moments>)| {
         if let Some(point) = point.filter(|_| passed.as_ref().is_none_or(|passed| passed[row])) {
             visit(row, point);
         }
     };
-    let as_floats = |values| cast(values, &DataType::Float64, &TimeZone::utc()).map_err(to_datafusion);
-    let arguments = arguments.iter().map(as_floats).collect::<Result<Vec<_>>>()?;
-    let floats = |index: usize| arguments[index].as_primitive::<Float64Type>().iter();
     if arguments.len() == 1 {
         floats(0).map(|x| Some(Moments::of_point(x?, 0.0))).enumerate().for_each(&mut offer);
     } else {
@@ -246,7 +254,7 @@ impl GroupsAccumulator for GroupedMoments {
         group_count: usize,
     ) -> Result<()> {
         self.sets.resize(group_count, Moments::default());
-        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point))
+        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].add(point))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
@@ -298,7 +306,10 @@ impl AccumulatedRows {
 
 impl Accumulator for OneGroup {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        for_each_point(arguments, None, |_, point| self.rows.add(point))
+        match &mut self.rows {
+            AccumulatedRows::All(all) => for_each_point(arguments, None, |_, point| all.add(point)),
+            distinct => for_each_point(arguments, None, |_, point| distinct.add(point)),
+        }
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {

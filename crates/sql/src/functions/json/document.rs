@@ -48,9 +48,13 @@ pub(super) fn place(index: i32, length: usize) -> Option<usize> {
 }
 
 /// The text of a JSON string, or any other value as it is written. A JSON null is no text at all.
-pub(super) fn as_text(json: &str) -> Result<Option<String>> {
+pub(super) fn as_text(spaced: &str) -> Result<Option<String>> {
+    let json = spaced.trim_ascii_start();
     if !json.starts_with('"') {
-        return Ok((json != "null").then(|| json.to_owned()));
+        return Ok((json != "null").then(|| spaced.to_owned()));
+    }
+    if let Some(plain) = json[1..].strip_suffix('"').filter(|text| !text.contains('\\')) {
+        return Ok(Some(plain.to_owned()));
     }
     let text: String = serde_json::from_str(json).map_err(unreadable)?;
     if text.contains('\0') {

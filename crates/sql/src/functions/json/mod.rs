@@ -8,6 +8,7 @@ mod document;
 pub mod marked;
 pub(super) mod members;
 pub mod order;
+mod seek;
 
 use std::collections::HashSet;
 
@@ -22,6 +23,9 @@ use super::rowwise::{Row, TextArray};
 use super::text::{int, invalid_argument};
 
 pub(super) fn member<'a>(json: &'a str, name: &str) -> Result<Option<&'a str>> {
+    if let Some(found) = seek::member(json, name) {
+        return Ok(found);
+    }
     Ok(if let Level::Object(members) = Level::read(json)? { members.get(name).copied() } else { None })
 }
 
@@ -53,6 +57,10 @@ pub(super) fn subscript(call: &Call) -> Result<ArrayRef> {
 
 /// Where `JSON` repeats a name, the last member from which the whole path can be followed counts.
 pub(super) fn at_path<'a>(json: &'a str, path: TextArray) -> Result<Option<&'a str>> {
+    // PostgreSQL keeps the spaces before a whole document that is a scalar.
+    if path.is_empty() && !json.trim_ascii_start().starts_with(['{', '[']) {
+        return Ok(Some(json.trim_ascii_end()));
+    }
     let mut pending = vec![(json.trim_ascii(), &path[..], false)];
     while let Some((json, path, has_namesake)) = pending.pop() {
         let [step, rest @ ..] = path else { return Ok(Some(json)) };

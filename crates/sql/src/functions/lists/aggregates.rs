@@ -5,10 +5,10 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 
 use super::List;
-use crate::functions::aggregates::{buckets, collected, digest, offsets, statistics};
+use crate::functions::aggregates::{buckets, collected, digest, first_in_order, offsets, statistics};
 use crate::functions::overloads::Returns;
 use crate::functions::signature::Type;
-use crate::functions::{bins, bitmaps, decimal_keys, extremes, intervals, records, sliding, sum};
+use crate::functions::{bins, bitmaps, decimal_keys, extremes, intervals, numeric, records, sliding, sum};
 use crate::types::NUMERIC;
 
 pub(super) fn list(list: &mut List) {
@@ -26,6 +26,13 @@ pub(super) fn list(list: &mut List) {
     list.postgres("ntile").windows([buckets::ntile()]);
     list.extension("any_value", "One of the group's values that is not null.");
     list.extension(
+        "arg_max max_by",
+        "`arg_max(value, by)` is the value in a row with the greatest `by`. Rows whose `by` is null are passed over.",
+    )
+    .planned();
+    list.extension("arg_min min_by", "The same for the least `by`.").planned();
+    list.internal("first_in_order").aggregates([first_in_order::function()]);
+    list.extension(
         "median",
         "The middle value, or the mean of the middle two. Of integers and plain `NUMERIC`s it is a float.",
     );
@@ -38,6 +45,8 @@ pub(super) fn list(list: &mut List) {
     list.internal("as_measured").inline(&[Type::Any], taken, |mut arguments| arguments.remove(0));
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
+    list.internal("sum_of_quotients avg_of_quotients")
+        .aggregates([&numeric::SUM_OF_QUOTIENTS, &numeric::AVG_OF_QUOTIENTS].map(|it| Arc::clone(it)));
     list.internal("moving_bit_xor").aggregates([Arc::clone(&sliding::MOVING_BIT_XOR)]);
     list.internal("sign_bit signed_key").scalars([extremes::SIGN_BIT.clone(), extremes::SIGNED_KEY.clone()]);
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());

@@ -51,7 +51,7 @@ fn operators(list: &mut List) {
         .kernel(&[Element, Array], Array, arrays::prepend)
         .kernel(&[Text, TextArray], TEXT_ARRAY, arrays::prepend);
 
-    // `planner/dialect/containers.rs` respells syntax as these.
+    // `syntax/src/dialect/containers.rs` respells syntax as these.
     list.internal("array_subscript")
         .kernel(&[Array, Subscript, More], Returns::computed(Element, innermost), arrays::element)
         .kernel(&[Jsonb, Any, More], Jsonb, json::subscript);

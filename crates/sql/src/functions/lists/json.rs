@@ -96,7 +96,7 @@ fn reading(list: &mut List) {
     list.postgres("jsonb_pretty").kernel(&[Jsonb], Text, |call| call.map1(|json| members::pretty(json, 0)));
 }
 
-/// `planner/dialect/set_returning.rs` respells the functions that return rows as the internal ones here.
+/// `syntax/src/dialect/set_returning.rs` respells the functions that return rows as the internal ones here.
 fn rows(list: &mut List) {
     list.postgres("json_each json_each_text jsonb_each jsonb_each_text").planned();
     list.postgres("json_to_record json_to_recordset jsonb_to_record jsonb_to_recordset").planned();

@@ -61,8 +61,11 @@ fn arithmetic(list: &mut List) {
          checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem",
     )
     .scalars(arithmetic::all());
-    list.internal("numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_neg numeric_key numeric_fit")
-        .scalars(numeric::all());
+    list.internal(
+        "numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_neg numeric_key numeric_fit
+         quotient_order",
+    )
+    .scalars(numeric::all());
 
     let abs = list.postgres("abs").kernel(&[Numeric], LIKE_ARGUMENT, |call| {
         call.map_small_numbers(|[(x, scale)]| Some((x.checked_abs()?, scale)), |[x]| Ok(x.abs()))

@@ -107,8 +107,8 @@ fn cutting(list: &mut List) {
 }
 
 fn building(list: &mut List) {
-    list.postgres("upper").kernel(&[Text], Text, |call| call.map1(text::upper));
-    list.postgres("lower").kernel(&[Text], Text, |call| call.map1(text::lower));
+    list.postgres("upper").kernel(&[Text], Text, text::upper);
+    list.postgres("lower").kernel(&[Text], Text, text::lower);
     list.postgres("initcap").kernel(&[Text], Text, |call| call.map1(text::initcap));
     list.postgres("chr").kernel(&[Int4], Text, |call| call.map1(text::chr));
     list.postgres("replace").kernel(&[Text, Text, Text], Text, |call| call.map3(text::replace));

@@ -23,7 +23,7 @@ pub(super) fn list(list: &mut List) {
          has_database_privilege has_column_privilege has_any_column_privilege pg_has_role obj_description
          col_description shobj_description pg_get_partkeydef pg_get_serial_sequence pg_get_userbyid pg_get_expr
          pg_get_constraintdef pg_get_indexdef pg_get_viewdef pg_table_size pg_relation_size pg_total_relation_size
-         to_regclass to_regtype current_schemas pg_my_temp_schema pg_is_other_temp_schema",
+         to_regclass to_regtype current_schemas pg_my_temp_schema pg_is_other_temp_schema row_security_active",
     )
     .planned();
     list.postgres(

@@ -3,9 +3,12 @@
 //! A kernel reads integers, decimals and plain numbers alike, so no operand is cast on its way in. The arithmetic itself is
 //! that of [`Numeric`].
 
+mod division;
 pub(super) mod exact;
 mod operands;
 pub(super) mod powers;
+mod quotient_totals;
+mod quotients;
 mod reals;
 pub(super) mod totals;
 
@@ -17,6 +20,8 @@ use silt_core::numeric::{Small, small};
 use silt_core::{Numeric, Result};
 
 pub(super) use self::operands::Numbers;
+pub use self::quotient_totals::{AVG_OF_QUOTIENTS, SUM_OF_QUOTIENTS};
+pub use self::quotients::QUOTIENT_ORDER;
 use super::array_order::{first, with_one_zero};
 use super::{Function, LazyUdf, Nulls};
 use crate::types::NUMERIC;
@@ -24,7 +29,8 @@ use crate::types::NUMERIC;
 pub static NUMERIC_ADD: LazyUdf = LazyUdf::new(|| operator("numeric_add", small::add, Numeric::add));
 pub static NUMERIC_SUB: LazyUdf = LazyUdf::new(|| operator("numeric_sub", small::sub, Numeric::sub));
 pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| operator("numeric_mul", small::mul, Numeric::mul));
-pub static NUMERIC_DIV: LazyUdf = LazyUdf::new(|| operator("numeric_div", small::div, Numeric::div));
+pub static NUMERIC_DIV: LazyUdf =
+    LazyUdf::new(|| Function::udf("numeric_div", Nulls::IfAnyArgumentIs, of_exact::<2>, division::divide));
 pub static NUMERIC_MOD: LazyUdf = LazyUdf::new(|| operator("numeric_mod", small::rem, Numeric::rem));
 
 pub static NUMERIC_NEG: LazyUdf = LazyUdf::new(|| {
@@ -44,7 +50,7 @@ pub static NUMERIC_FIT: LazyUdf = LazyUdf::new(|| {
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let operators = [&NUMERIC_ADD, &NUMERIC_SUB, &NUMERIC_MUL, &NUMERIC_DIV, &NUMERIC_MOD, &NUMERIC_NEG];
-    operators.into_iter().chain([&NUMERIC_KEY, &NUMERIC_FIT]).map(|it| Arc::clone(it)).collect()
+    operators.into_iter().chain([&NUMERIC_KEY, &NUMERIC_FIT, &QUOTIENT_ORDER]).map(|it| Arc::clone(it)).collect()
 }
 
 /// Whether it is an integer, a decimal or a plain `NUMERIC`.

@@ -114,7 +114,7 @@ impl Call {
     }
 
     /// The first `N` arguments, and the arrays among them. `None` if one is a null constant.
-    fn operands<const N: usize>(&self) -> Result<Option<([Numbers; N], Vec<&ArrayRef>)>> {
+    pub(super) fn operands<const N: usize>(&self) -> Result<Option<([Numbers; N], Vec<&ArrayRef>)>> {
         let (mut operands, mut arrays) = (Vec::new(), Vec::new());
         for argument in &self.arguments.args[..N] {
             operands.push(match argument {

@@ -9,16 +9,18 @@ use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, UInt64Array};
+use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, UInt64Type};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result as DataFusionResult, ScalarValue};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::format_state_name;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
-use silt_core::numeric::{Rounding, Small, small};
+use silt_core::numeric::{POWERS_OF_TEN, Rounding, Small, small};
 use silt_core::{Numeric, Result};
 
 use super::Numbers;
+use super::division::Quotients;
 use super::operands::long_size_bytes;
 use super::powers::sqrt_to;
 use crate::error::to_datafusion;
@@ -27,11 +29,20 @@ use crate::functions::rowwise::Output;
 use crate::types::NUMERIC;
 
 /// What is wanted of the totals.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Formula {
     Sum,
     Average,
     Variance { of_sample: bool, takes_root: bool },
+}
+
+/// What is added up of each row.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Summand {
+    /// The first argument.
+    Value,
+    /// The first argument divided by the second.
+    Quotient,
 }
 
 impl Formula {
@@ -47,11 +58,19 @@ impl Formula {
     /// One that can take values back has more to keep.
     pub fn accumulator(self, arguments: &AccumulatorArgs, takes_back: bool) -> Box<dyn Accumulator> {
         let (distinct, frame) = (arguments.is_distinct.then(HashMap::new), takes_back.then(FrameContents::default));
-        Box::new(OneTotal { formula: self, totals: ExactSums::default(), distinct, frame, long_bytes: 0 })
+        Box::new(OneTotal { distinct, frame, ..OneTotal::new(self, Summand::Value) })
+    }
+
+    pub(super) fn accumulator_of_quotients(self) -> Box<dyn Accumulator> {
+        Box::new(OneTotal::new(self, Summand::Quotient))
     }
 
     pub fn groups_accumulator(self) -> Box<dyn GroupsAccumulator> {
-        Box::new(GroupTotals { formula: self, groups: Vec::new(), long_bytes: 0 })
+        self.groups_accumulator_of(Summand::Value)
+    }
+
+    pub(super) fn groups_accumulator_of(self, summand: Summand) -> Box<dyn GroupsAccumulator> {
+        Box::new(GroupTotals { formula: self, summand, groups: Vec::new(), long_bytes: 0 })
     }
 
     fn state_columns(self) -> usize {
@@ -65,7 +84,7 @@ impl Formula {
     /// As [`Self::add`], unless some number is not small. Then nothing is changed.
     #[inline(always)]
     fn add_small(self, totals: &mut ExactSums, value: Small) -> Option<()> {
-        let sum = small::add(totals.sum.small()?, value)?;
+        let sum = add_to_sum(totals.sum.small()?, value)?;
         if let Self::Variance { .. } = self {
             totals.squares = small::add(totals.squares.small()?, small::mul(value, value)?)?.into();
         }
@@ -137,6 +156,19 @@ impl Formula {
     }
 }
 
+/// As [`small::add`]. The places of quotients differ from row to row, in no order that a processor could predict. But their sum soon has
+/// the most, and then this takes one path for all of them.
+#[inline(always)]
+fn add_to_sum(sum: Small, value: Small) -> Option<Small> {
+    // Ten to the twelfth has 40 bits, so the product fits.
+    match usize::from(sum.1.wrapping_sub(value.1)) {
+        places @ ..=12 if value.0.unsigned_abs() < 1 << 86 => {
+            Some((sum.0.checked_add(value.0.wrapping_mul(POWERS_OF_TEN[places]))?, sum.1))
+        }
+        _ => small::add(sum, value),
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 struct ExactSums {
     /// A sum only asks whether it is zero, so it does not keep it exact.
@@ -162,32 +194,68 @@ impl ExactSums {
     }
 }
 
-/// Calls `visit` with the number and the value of each row that is not null and passes the filter.
-fn for_each_value(
-    values: &ArrayRef,
-    filter: Option<&BooleanArray>,
-    mut visit: impl FnMut(usize, Numeric) -> Result<()>,
-) -> DataFusionResult<()> {
-    for_each_row(values, filter, |row, numbers| visit(row, numbers.get(row)?))
+/// Those of one batch.
+enum Summands {
+    Values(Numbers),
+    Quotients(Box<Quotients>),
 }
 
-#[inline(always)]
-fn for_each_row(
-    values: &ArrayRef,
-    filter: Option<&BooleanArray>,
-    mut visit: impl FnMut(usize, &Numbers) -> Result<()>,
-) -> DataFusionResult<()> {
-    let (numbers, kept) = (Numbers::of(values).map_err(to_datafusion)?, kept(values, filter));
-    for row in 0..values.len() {
-        if kept.as_ref().is_none_or(|kept| kept.is_valid(row)) {
-            visit(row, &numbers).map_err(to_datafusion)?;
+impl Summands {
+    #[inline(always)]
+    fn small(&self, row: usize) -> Option<Small> {
+        match self {
+            Self::Values(values) => values.small(row),
+            Self::Quotients(quotients) => quotients.small(row),
         }
     }
-    Ok(())
+
+    fn get(&self, row: usize) -> Result<Numeric> {
+        match self {
+            Self::Values(values) => values.get(row),
+            Self::Quotients(quotients) => quotients.small(row).map_or_else(|| quotients.get(row), |it| Ok(it.into())),
+        }
+    }
+}
+
+impl Summand {
+    /// Calls `visit` with the number and the summand of each row that is not null and passes the filter.
+    fn for_each_value(
+        self,
+        arguments: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+        mut visit: impl FnMut(usize, Numeric) -> Result<()>,
+    ) -> DataFusionResult<()> {
+        self.for_each_row(arguments, filter, |row, summands| visit(row, summands.get(row)?))
+    }
+
+    #[inline(always)]
+    fn for_each_row(
+        self,
+        arguments: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+        mut visit: impl FnMut(usize, &Summands) -> Result<()>,
+    ) -> DataFusionResult<()> {
+        let numbers = |index: usize| Numbers::of(&arguments[index]).map_err(to_datafusion);
+        let (rows, kept) = (arguments[0].len(), kept(&arguments[0], filter));
+        let (summands, kept) = match self {
+            Self::Value => (Summands::Values(numbers(0)?), kept),
+            Self::Quotient => (
+                Summands::Quotients(Box::new(Quotients::of([numbers(0)?, numbers(1)?], rows))),
+                NullBuffer::union(kept.as_ref(), arguments[1].nulls()),
+            ),
+        };
+        for row in 0..rows {
+            if kept.as_ref().is_none_or(|kept| kept.is_valid(row)) {
+                visit(row, &summands).map_err(to_datafusion)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 struct GroupTotals {
     formula: Formula,
+    summand: Summand,
     groups: Vec<ExactSums>,
     /// What the groups' big integers take.
     long_bytes: usize,
@@ -219,7 +287,7 @@ impl GroupsAccumulator for GroupTotals {
     ) -> DataFusionResult<()> {
         self.groups.resize(group_count, ExactSums::default());
         let formula = self.formula;
-        for_each_row(&values[0], filter, |row, numbers| {
+        self.summand.for_each_row(values, filter, |row, numbers| {
             match numbers.small(row).and_then(|value| formula.add_small(&mut self.groups[groups[row]], value)) {
                 Some(()) => Ok(()),
                 None => self.change(groups[row], |totals| formula.add(totals, &numbers.get(row)?)),
@@ -229,12 +297,13 @@ impl GroupsAccumulator for GroupTotals {
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> DataFusionResult<()> {
         self.groups.resize(group_count, ExactSums::default());
-        for_each_value(&states[0], None, |row, sum| self.change(groups[row], |totals| totals.merge(&sum, states, row)))
+        let merge = |row: usize, sum| self.change(groups[row], |totals| totals.merge(&sum, states, row));
+        Summand::Value.for_each_value(states, None, merge)
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> DataFusionResult<Vec<ArrayRef>> {
         let mut rows = vec![ExactSums::default(); values[0].len()];
-        for_each_value(&values[0], filter, |row, value| self.formula.add(&mut rows[row], &value))?;
+        self.summand.for_each_value(values, filter, |row, value| self.formula.add(&mut rows[row], &value))?;
         self.formula.states(&rows)
     }
 
@@ -255,6 +324,7 @@ impl GroupsAccumulator for GroupTotals {
 #[derive(Debug)]
 struct OneTotal {
     formula: Formula,
+    summand: Summand,
     totals: ExactSums,
     /// How often each value is present. Of equal ones, the first is the one that counts.
     distinct: Option<HashMap<Numeric, u64>>,
@@ -280,6 +350,10 @@ fn remove_one<K: Ord>(counts: &mut BTreeMap<K, u64>, key: &K) {
 }
 
 impl OneTotal {
+    fn new(formula: Formula, summand: Summand) -> Self {
+        Self { formula, summand, totals: ExactSums::default(), distinct: None, frame: None, long_bytes: 0 }
+    }
+
     fn add(&mut self, value: Numeric) -> Result<()> {
         if let Some(distinct) = &mut self.distinct {
             let copies = distinct.entry(value.clone()).or_default();
@@ -328,7 +402,7 @@ impl OneTotal {
 impl Accumulator for OneTotal {
     fn update_batch(&mut self, values: &[ArrayRef]) -> DataFusionResult<()> {
         let takes_all = self.distinct.is_none() && self.frame.is_none();
-        for_each_row(&values[0], None, |row, numbers| {
+        self.summand.for_each_row(values, None, |row, numbers| {
             let small = numbers.small(row).filter(|_| takes_all);
             match small.and_then(|value| self.formula.add_small(&mut self.totals, value)) {
                 Some(()) => Ok(()),
@@ -338,7 +412,7 @@ impl Accumulator for OneTotal {
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> DataFusionResult<()> {
-        for_each_value(&values[0], None, |_, value| self.take_back(value))
+        self.summand.for_each_value(values, None, |_, value| self.take_back(value))
     }
 
     fn supports_retract_batch(&self) -> bool {
@@ -349,7 +423,7 @@ impl Accumulator for OneTotal {
         if self.distinct.is_some() {
             return states[0].as_list::<i32>().iter().flatten().try_for_each(|values| self.update_batch(&[values]));
         }
-        for_each_value(&states[0], None, |row, sum| self.totals.merge(&sum, states, row))
+        Summand::Value.for_each_value(states, None, |row, sum| self.totals.merge(&sum, states, row))
     }
 
     fn state(&mut self) -> DataFusionResult<Vec<ScalarValue>> {

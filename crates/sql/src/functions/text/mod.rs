@@ -12,7 +12,7 @@ use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, StringViewBuilder};
 use datafusion::arrow::datatypes::{DataType, Field, Int32Type};
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -193,12 +193,35 @@ pub(super) fn pad(row: Row, is_left: bool) -> Result<String> {
     Ok(if is_left { padding.chain(text.chars()).collect() } else { text.chars().chain(padding).collect() })
 }
 
-pub(super) fn upper(text: &str) -> Result<String> {
-    Ok(if text.is_ascii() { text.to_ascii_uppercase() } else { text.chars().map(upper_letter).collect() })
+pub(super) fn upper(call: &Call) -> Result<ArrayRef> {
+    recased(call, str::make_ascii_uppercase, upper_letter)
 }
 
-pub(super) fn lower(text: &str) -> Result<String> {
-    Ok(if text.is_ascii() { text.to_ascii_lowercase() } else { text.chars().map(lower_letter).collect() })
+pub(super) fn lower(call: &Call) -> Result<ArrayRef> {
+    recased(call, str::make_ascii_lowercase, lower_letter)
+}
+
+/// Every row is written through one buffer, since allocating would take longer than changing its case.
+fn recased(call: &Call, in_ascii: impl Fn(&mut str), letter: impl Fn(char) -> char) -> Result<ArrayRef> {
+    let texts = call.borrowed_array(0)?.as_string_view();
+    check_size(texts.iter().flatten().map(str::len).sum())?;
+    let (mut results, mut result) = (StringViewBuilder::with_capacity(texts.len()), String::new());
+    for text in texts {
+        result.clear();
+        match text {
+            Some(text) if text.is_ascii() => {
+                result.push_str(text);
+                in_ascii(&mut result);
+            }
+            Some(text) => {
+                crate::cancel::check()?;
+                result.extend(text.chars().map(&letter));
+            }
+            None => {}
+        }
+        results.append_option(text.map(|_| &result));
+    }
+    Ok(Arc::new(results.finish()))
 }
 
 /// PostgreSQL maps one character to one, so `ß` does not become `SS`.

@@ -4,6 +4,7 @@
 //! the time zone from a value's type where PostgreSQL takes it from the session. Each function here is a set of
 //! [kernels](super::rowwise::typed) over the plain Rust types of [`values`], and `lists/times.rs` gives it its name in SQL.
 
+pub mod bounds;
 pub(crate) mod clock;
 pub(crate) mod constructors;
 pub mod fields;

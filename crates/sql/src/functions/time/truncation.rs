@@ -75,7 +75,7 @@ fn truncate_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Resu
 }
 
 #[inline]
-fn truncate(unit: Unit, Timestamp(micros): Timestamp) -> Result<Timestamp> {
+pub(super) fn truncate(unit: Unit, Timestamp(micros): Timestamp) -> Result<Timestamp> {
     // Each arm divides by a constant, which is several times faster than dividing by the unit's length.
     let floor = |length: i64| micros - micros.rem_euclid(length);
     Timestamp::new(match unit {
@@ -108,7 +108,7 @@ fn first_day(unit: Unit, days: i64) -> Result<i64> {
 
 /// The last time at or before `micros` that is a whole number of strides from the origin.
 #[inline]
-fn bin(stride: Interval, micros: i64, origin: i64) -> Result<i64> {
+pub(super) fn bin(stride: Interval, micros: i64, origin: i64) -> Result<i64> {
     if is_infinite(origin) {
         return Err(overflow("the origin"));
     } else if stride.months != 0 {

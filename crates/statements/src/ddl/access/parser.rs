@@ -166,11 +166,12 @@ impl AccessParser<'_> {
     /// Returns `None` for an option that only asks for what every role has.
     fn role_option(&mut self) -> Result<Option<RoleOption>> {
         type Flag = fn(bool) -> RoleOption;
-        let flags: [(&str, Flag); 4] = [
+        let flags: [(&str, Flag); 5] = [
             ("superuser", RoleOption::Superuser),
             ("login", RoleOption::Login),
             ("createrole", RoleOption::CreateRoles),
             ("inherit", RoleOption::Inherit),
+            ("bypassrls", RoleOption::BypassPolicies),
         ];
         for (word, option) in flags {
             if self.tokens.eat(word) {
@@ -179,8 +180,8 @@ impl AccessParser<'_> {
                 return Ok(Some(option(false)));
             }
         }
-        self.tokens.refuse(&["createdb", "replication", "bypassrls", "valid until", "admin"])?;
-        Ok(if self.tokens.eat_any(&["nocreatedb", "noreplication", "nobypassrls"]) {
+        self.tokens.refuse(&["createdb", "replication", "valid until", "admin"])?;
+        Ok(if self.tokens.eat_any(&["nocreatedb", "noreplication"]) {
             None
         } else if self.tokens.eat("connection limit - 1") {
             Some(RoleOption::MaxConnections(None))
@@ -371,6 +372,9 @@ impl AccessParser<'_> {
         for role in roles.iter().filter(|&&role| access.has_rights_of(bindings.settings.role, role)) {
             changes
                 .push(AccessDdl::ReassignDeparted { from: access.roles[role].name.clone(), to: self.current_role()? });
+        }
+        for role in roles.iter().filter(|role| catalog.policies().any(|(.., policy)| policy.roles.contains(role))) {
+            changes.push(AccessDdl::LeavePolicies { name: access.roles[role].name.clone() });
         }
         for ((creator, objects), acl) in &access.defaults {
             for grantee in acl.grants.keys().filter(|grantee| roles.contains(creator) || roles.contains(grantee)) {

@@ -14,6 +14,7 @@ use silt_txn::TxnSettings;
 use super::binary::BinaryDecoder;
 use super::csv_file::CsvFileDecoder;
 use super::delimited::DelimitedDecoder;
+use super::direct::DirectLoader;
 use super::file::FileLoad;
 use super::json::JsonDecoder;
 use super::options::CopyFormat;
@@ -21,7 +22,7 @@ use super::row::CopyRow;
 use super::statement::CopyStatement;
 
 /// It does no I/O.
-pub(super) struct CopyDecoder {
+pub struct CopyDecoder {
     transcoder: Transcoder,
     input: Vec<u8>,
     consumed: usize,
@@ -74,7 +75,7 @@ impl CopyDecoder {
         Ok(Self::with(Transcoder::none(), decoder, row, settings))
     }
 
-    pub fn of_file(load: &FileLoad, piece: FilePiece) -> Result<Self> {
+    pub(super) fn of_file(load: &FileLoad, piece: FilePiece) -> Result<Self> {
         let CopyStatement { columns, options, .. } = &*load.statement;
         let row = load.row(columns)?;
         let is_as_stored = piece.is_past_start || options.format == CopyFormat::Binary;
@@ -96,6 +97,23 @@ impl CopyDecoder {
     fn with(transcoder: Transcoder, decoder: Decoder, row: CopyRow, settings: &TxnSettings) -> Self {
         // Escapes can make a row's text several times as long as the row.
         Self { transcoder, input: Vec::new(), consumed: 0, max_input_bytes: 5 * settings.max_row_bytes, decoder, row }
+    }
+
+    /// Goes on from a [direct loader](super::direct), which must have no batch left.
+    pub(super) fn follow(&mut self, direct: &DirectLoader) -> Result<()> {
+        self.row.writer.rows_ended = direct.rows;
+        if let Decoder::Delimited(decoder) = &mut self.decoder {
+            decoder.ends_in_return = (direct.rows > 0).then_some(false);
+        }
+        self.push(&direct.unloaded)
+    }
+
+    /// For comparing the two ways of reading a line.
+    #[cfg(test)]
+    pub(super) fn read_by_field(&mut self) {
+        if let Decoder::Delimited(decoder) = &mut self.decoder {
+            decoder.field_ends.clear();
+        }
     }
 
     pub fn is_binary(&self) -> bool {
@@ -124,6 +142,7 @@ impl CopyDecoder {
         if self.input.len() > SAMPLE_BYTES || is_last {
             self.begin_csv(is_last)?;
         }
+        self.row.writer.expect(self.input.len() - self.consumed);
         while !self.row.writer.needs_refill() {
             let input = &self.input[self.consumed..];
             let taken = match &mut self.decoder {

@@ -10,6 +10,7 @@ use silt_core::Result;
 use silt_files::text::{find_any, spells_null};
 
 use super::options::{CopyFormat, CopyHeader, CopyOptions, Forced};
+use super::plain_line;
 use super::row::CopyRow;
 
 pub(super) struct DelimitedDecoder {
@@ -21,11 +22,13 @@ pub(super) struct DelimitedDecoder {
     /// Whether it is an error for data to follow that line. A client may send anything there, as to PostgreSQL.
     is_file: bool,
     /// Whether lines end in a carriage return alone. As in PostgreSQL, the first line decides for all.
-    ends_in_return: Option<bool>,
+    pub ends_in_return: Option<bool>,
     /// How far the search for the line's end has got, so that a long line in small messages is searched only once.
     searched: usize,
     in_quotes: bool,
     spelled: Vec<u8>,
+    /// Where each field of a [plain line](plain_line) ends. It is empty if every line must be read a field at a time.
+    pub field_ends: Vec<usize>,
 }
 
 impl DelimitedDecoder {
@@ -33,6 +36,7 @@ impl DelimitedDecoder {
         let forced = options.forced((0..row.columns.len()).map(|field| row.name_of(field).to_owned()))?;
         let (options, header) = (options.clone(), options.header);
         Ok(Self {
+            field_ends: vec![0; if forced.is_empty() { row.columns.len() } else { 0 }],
             options,
             forced,
             header,
@@ -51,6 +55,9 @@ impl DelimitedDecoder {
             return Err(row.malformed(None, "there is data after the end marker \\."));
         } else if self.has_ended || input.is_empty() {
             return Ok(input.len());
+        }
+        if let Some(taken) = self.take_plain(input, row)? {
+            return Ok(taken);
         }
         let end = if self.options.format == CopyFormat::Csv {
             self.end_of_csv_line(input)
@@ -96,6 +103,25 @@ impl DelimitedDecoder {
             }
         }
         Ok(taken)
+    }
+
+    /// Takes a whole line of data that has no quote, and no escape but those of its nulls. Any other is left as it is.
+    #[inline]
+    fn take_plain(&mut self, input: &[u8], row: &mut CopyRow) -> Result<Option<usize>> {
+        let is_data = self.header == CopyHeader::Absent;
+        if !is_data || self.searched > 0 || self.ends_in_return == Some(true) || self.field_ends.is_empty() {
+            return Ok(None);
+        }
+        let Some(line) = plain_line::split(input, &self.options, &mut self.field_ends) else { return Ok(None) };
+        self.ends_in_return = Some(false);
+        for (field, place) in plain_line::fields(&self.field_ends).enumerate() {
+            match &input[place.clone()] {
+                text if spells_null(text, &self.options.null) => row.set(field, None, false)?,
+                text => row.set_in_line(field, &input[place.start..], text.len(), line.is_ascii)?,
+            }
+        }
+        row.end(self.field_ends.len())?;
+        Ok(Some(line.size_bytes))
     }
 
     fn end_of_text_line(&mut self, input: &[u8]) -> Option<usize> {

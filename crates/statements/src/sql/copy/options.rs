@@ -20,7 +20,8 @@ const ALL_COLUMNS: &str = "*";
 const MAX_PATH_BYTES: usize = 4096;
 /// A type's name is within a string, so the limits on a statement's nesting have not seen it.
 const MAX_TYPE_BYTES: usize = 64;
-const KNOWN_OPTIONS: [&str; 15] = [
+const KNOWN_OPTIONS: [&str; 16] = [
+    "append",
     "freeze",
     "on_error",
     "encoding",
@@ -65,6 +66,8 @@ pub(super) struct FileOptions {
     /// Whether to match a header by name, and to refuse what is ambiguous where PostgreSQL would take a default.
     pub detects: bool,
     pub rounds_keys: bool,
+    /// Whether it must be a bulk load, even if the table has rows.
+    pub appends: bool,
 }
 
 /// The `FORCE_NULL` and `FORCE_NOT_NULL` of one field.
@@ -146,6 +149,7 @@ impl CopyOptions {
                 date_order: None,
                 detects: false,
                 rounds_keys: false,
+                appends: false,
             },
         }
     }
@@ -178,10 +182,10 @@ impl CopyOptions {
 
     /// What is forced on each of these columns. It is empty if nothing is.
     pub(super) fn forced(&self, columns: impl Iterator<Item = String>) -> Result<Vec<Forced>> {
-        let mut named = self.force_null.iter().chain(&self.force_not_null).peekable();
-        if named.peek().is_none() {
+        if !self.forces_nulls() {
             return Ok(Vec::new());
         }
+        let mut named = self.force_null.iter().chain(&self.force_not_null);
         let columns = Vec::from_iter(columns);
         if let Some(name) = named.find(|&name| name != ALL_COLUMNS && !columns.contains(name)) {
             return Err(Error::invalid(SqlState::INVALID_COLUMN_REFERENCE, format!("column \"{name}\" is not copied")));
@@ -189,6 +193,10 @@ impl CopyOptions {
         let is_in = |list: &[String], name| list.iter().any(|listed| listed == ALL_COLUMNS || listed == name);
         let forced = |name| Forced { null: is_in(&self.force_null, name), not_null: is_in(&self.force_not_null, name) };
         Ok(columns.iter().map(forced).collect())
+    }
+
+    pub(super) fn forces_nulls(&self) -> bool {
+        !(self.force_null.is_empty() && self.force_not_null.is_empty())
     }
 
     /// Reads the rest of a statement, after its `STDIN`, `STDOUT` or location.
@@ -242,7 +250,10 @@ impl CopyOptions {
                 ("types", _) if is_sent_file && format == CopyFormat::Binary => {
                     copy.file.types = arguments.iter().map(|name| type_named(name)).collect::<Result<_>>()?;
                 }
-                ("detect" | "round_keys", "false" | "off" | "0") if is_file => {}
+                ("detect" | "round_keys" | "append", "false" | "off" | "0") if is_file => {}
+                ("append", "" | "true" | "on" | "1") if direction == CopyDirection::FromObjects => {
+                    copy.file.appends = true
+                }
                 ("detect", "" | "true" | "on" | "1") if is_file => copy.file.detects = true,
                 ("round_keys", "" | "true" | "on" | "1") if is_file => copy.file.rounds_keys = true,
                 ("date_order", name) if is_file && let Some(order) = DateOrder::named(name) => {

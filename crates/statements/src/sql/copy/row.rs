@@ -12,15 +12,16 @@ use silt_txn::values::rows::{self, DELETED, RowWriter};
 use silt_txn::values::{assign, syntax};
 
 use super::checks::FieldChecks;
+use super::plain_line::quick_value;
 
 /// Where a decoder puts a row's fields.
-pub(super) struct CopyRow {
+pub struct CopyRow {
     pub writer: RowWriter,
     /// Each field's column. `None` is [`DELETED`].
     pub columns: Vec<Option<usize>>,
     pub is_deleted: bool,
     /// Those of each field. It is empty unless a file is being read.
-    pub checks: Vec<Option<FieldChecks>>,
+    pub(super) checks: Vec<Option<FieldChecks>>,
     /// How many of the writer's rows were only blank lines. They are counted so that a row has one number however its file is divided.
     pub blank_rows: u64,
 }
@@ -53,7 +54,7 @@ impl CopyRow {
     /// The columns that it leaves out, and that therefore take the values of their sequences.
     pub fn generated_columns(&self) -> Vec<usize> {
         let columns = &self.writer.table.schema.columns;
-        let is_generated = |&index: &usize| columns[index].sequence().is_some() && !self.columns.contains(&Some(index));
+        let is_generated = |&index: &usize| columns[index].counter().is_some() && !self.columns.contains(&Some(index));
         (0..columns.len()).filter(is_generated).collect()
     }
 
@@ -74,6 +75,18 @@ impl CopyRow {
             (None, _) => return Err(self.malformed(None, "there is data after the last column")),
         }
         Ok(())
+    }
+
+    /// As [`Self::set`], for a text that is the first `len` of `bytes`. It is quicker for the commonest types.
+    #[inline(always)]
+    pub(super) fn set_in_line(&mut self, field: usize, bytes: &[u8], len: usize, is_ascii: bool) -> Result<()> {
+        if let (Some(column), []) = (self.columns[field], &self.checks[..])
+            && let Some(datum) = quick_value(self.writer.table.schema.columns[column].ty, bytes, len, is_ascii)
+        {
+            self.writer.set(column, datum);
+            return Ok(());
+        }
+        self.set(field, Some(&bytes[..len]), false)
     }
 
     #[inline]

@@ -1,10 +1,15 @@
+use itertools::Itertools;
 use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng as _, SeedableRng};
 use silt_core::ColumnType::{BigInt, Text};
 use silt_core::catalog::Table;
 use silt_core::change::Action;
-use silt_core::{Class, ColumnType, Datum, Schema, TableId, Value, key, row};
+use silt_core::{Class, ColumnDefault, ColumnType, Datum, Schema, TableId, Value, key, row};
 use silt_sql::types::TimeZone;
 use silt_txn::TxnSettings;
+use silt_txn::values::rows::DELETED;
 
 use super::*;
 
@@ -181,6 +186,163 @@ fn fuzz_copy_json() {
             load("FROM STDIN (FORMAT json)", [input]).ok()
         );
     });
+}
+
+fn field() -> impl Strategy<Value = Vec<u8>> {
+    let odd = [
+        &b"\\N"[..],
+        b"\\",
+        b"\\.",
+        b"\"",
+        b"\"\"",
+        b"\r",
+        b"\n",
+        b"\0",
+        b"\xff",
+        b"\xc3\xbc",
+        b" ",
+        b"-",
+        b":",
+        b"/",
+        b",",
+        b"\t",
+    ];
+    let piece = prop_oneof![
+        20 => "[0-9]{1,2}".prop_map(String::into_bytes),
+        3 => "[0-9]{1,17}|[a-z]{0,70}".prop_map(String::into_bytes),
+        1 => prop::sample::select(odd.map(<[u8]>::to_vec).to_vec()),
+    ];
+    prop_oneof![8 => prop::collection::vec(piece, 1..3).prop_map(|pieces| pieces.concat()), 1 => Just(b"\\N".to_vec())]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+    #[test]
+    fn a_plain_line_is_read_as_any_other(
+        lines in prop::collection::vec((prop::collection::vec(field(), 4), prop::sample::select(vec!["\n", "\r\n"])), 1..4),
+        options in prop::sample::select(vec!["text", "text, NULL '1'", "csv", "csv, NULL '\\N'", "csv, QUOTE '\\'"]),
+        first in prop::sample::select(vec![BigInt, Text]),
+        second in prop::sample::select(vec![BigInt, ColumnType::Int, ColumnType::SmallInt, Text]),
+    ) {
+        let schema = Arc::new(Schema::new(&[("k", first), ("a", Text), ("b", second), ("c", Text)], 1));
+        let table = Arc::new(Table::new(TableId(1), "t".into(), schema));
+        let statement = Arc::new(CopyStatement::parse(&format!("COPY t FROM STDIN (FORMAT {options})")).unwrap());
+        let line = |(fields, end): &(Vec<Vec<u8>>, &str)| [&fields.join(&statement.options.delimiter), end.as_bytes()].concat();
+        let [scanned, by_field] = [false, true].map(|is_by_field| {
+            let mut loader = CopyDecoder::new(&statement, &table, &TimeZone::utc(), &TxnSettings::default()).unwrap();
+            if is_by_field {
+                loader.read_by_field();
+            }
+            loader.push(&Vec::from_iter(lines.iter().flat_map(line))).unwrap();
+            (loader.load(true), loader.row.writer.take_batch())
+        });
+        prop_assert_eq!(scanned, by_field);
+    }
+}
+
+/// A table of four columns, a statement that loads it, and lines that are mostly right for both.
+fn random_load(random: &mut SmallRng) -> (Arc<Table>, Arc<CopyStatement>, Vec<u8>) {
+    use ColumnType::{AnyNumeric, Boolean, Double, Int, SmallInt, Timestamp, Uuid, Varchar};
+    let spellings: [(ColumnType, &[&str]); 11] = [
+        (BigInt, &["0", "7", "-12", "1234567890123", "9223372036854775807"]),
+        (Int, &["3", "007", "+5", "2147483647"]),
+        (SmallInt, &["1", "32767"]),
+        (Text, &["", "paid", "\u{fc}ber", "f", "a long text that goes on past the end of the first block of its line"]),
+        (Varchar { max_chars: Some(3) }, &["ab", "abc  "]),
+        (ColumnType::BPCHAR, &["a", "b"]),
+        (Double, &["0", "-0", "1.5"]),
+        (AnyNumeric, &["1.50", "1e40"]),
+        (Boolean, &["t", "no"]),
+        (Timestamp, &["2027-01-04 10:22:55.25", "infinity"]),
+        (Uuid, &["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"]),
+    ];
+    let odd = ["x", "a ", "2147483648", "a\\tb", "\"q\"", "\\.", "\r", "\0", "a\tb,c", &"y".repeat(300)];
+    let kinds = [(); 4].map(|()| *spellings.choose(random).unwrap());
+    let names = ["a", "b", "c", "d", DELETED];
+    let mut schema = Schema::new(&Vec::from_iter(names.into_iter().zip(kinds.map(|(ty, _)| ty))), 0);
+    let mut ids = Vec::from_iter(schema.columns.iter().map(|column| column.id));
+    ids.shuffle(random);
+    schema.key = ids[..random.random_range(1..3)].to_vec();
+    for column in &mut schema.columns {
+        if column.ty == BigInt && random.random() {
+            schema.version_column = Some(column.id);
+        }
+        column.nullable =
+            !schema.key.contains(&column.id) && schema.version_column != Some(column.id) && random.random();
+        column.second_digits = (column.ty == Timestamp && random.random_bool(0.2)).then_some(0);
+        if column.ty == Int && random.random() {
+            column.default = ColumnDefault::Constant(Value::Int(9));
+        }
+    }
+    let mut fields = Vec::from_iter((0..5).filter(|&field| field == 0 || random.random_bool(0.9)));
+    fields.shuffle(random);
+    let options =
+        ["text", "text", "csv", "csv, NULL '\\N'", "csv, HEADER", "csv, FORCE_NOT_NULL (a)"].choose(random).unwrap();
+    let listed = fields.iter().map(|&field| names[field]).join(", ");
+    let statement = CopyStatement::parse(&format!("COPY t ({listed}) FROM STDIN (FORMAT {options})")).unwrap();
+    let mut data = Vec::new();
+    for _ in 0..random.random_range(0..8) {
+        let line = fields.iter().map(|&field| match (random.random_range(0..100), kinds.get(field)) {
+            (0..2, _) => *odd.choose(random).unwrap(),
+            (2..8, _) => &statement.options.null[..],
+            (_, Some((_, texts))) => *texts.choose(random).unwrap(),
+            (_, None) => *["f", "f", "t", "true", "0"].choose(random).unwrap(),
+        });
+        data.extend(Vec::from_iter(line).join(&char::from(statement.options.delimiter).to_string()).bytes());
+        data.extend(["\n", "\n", "\n", "\n", "\r\n"].choose(random).unwrap().bytes());
+    }
+    data.truncate(data.len().saturating_sub(random.random_bool(0.1).into()));
+    (Arc::new(Table::new(TableId(1), "t".into(), Arc::new(schema))), Arc::new(statement), data)
+}
+
+#[test]
+fn a_direct_load_gives_the_changes_and_the_errors_of_the_decoder() {
+    let (zone, mut direct_rows) = (TimeZone::utc(), 0);
+    let settings = TxnSettings { max_row_bytes: 300, batch_bytes: 150, ..TxnSettings::default() };
+    for seed in 0..20_000 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (table, statement, data) = random_load(random);
+        let size_bytes = *[1, 7, 60, 10_000].choose(random).unwrap();
+        let mut load = |may_be_direct: bool| {
+            let (mut decoder, mut batches) = (CopyDecoder::new(&statement, &table, &zone, &settings)?, Vec::new());
+            let mut rest = data.clone();
+            if let Some(plan) = statement.plan_for(&decoder.row).filter(|_| may_be_direct) {
+                let (mut direct, mut messages) = (DirectLoader::new(plan), data.chunks(size_bytes));
+                let mut message = &[][..];
+                loop {
+                    match direct.load(&mut message, &zone, &settings) {
+                        DirectStop::IsFull => batches.push(direct.take_batch(&table)),
+                        DirectStop::NeedsData if messages.len() > 0 => message = messages.next().unwrap(),
+                        DirectStop::NeedsData | DirectStop::NotPlain => break,
+                    }
+                }
+                rest = message.iter().chain(messages.flatten()).copied().collect();
+                batches.push(direct.take_batch(&table));
+                decoder.follow(&direct)?;
+                direct_rows += direct.rows;
+            } else {
+                decoder.read_by_field();
+            }
+            decoder.push(&rest)?;
+            while !decoder.load(true)? {
+                batches.push(decoder.row.writer.take_batch());
+            }
+            batches.push(decoder.row.writer.take_batch());
+            let hashes = Vec::from_iter(batches.iter().flat_map(|batch| batch.hashes.iter()));
+            Result::<_>::Ok((hashes, Vec::from_iter(batches.into_iter().flat_map(|batch| batch.changes))))
+        };
+        assert_eq!(load(true), load(false), "seed {seed}: {}", String::from_utf8_lossy(&data));
+    }
+    assert!(direct_rows > 5000, "{direct_rows}");
+}
+
+#[test]
+fn a_plan_serves_only_the_schema_that_it_was_made_for() {
+    let statement = Arc::new(CopyStatement::parse("COPY t FROM STDIN").unwrap());
+    let [first, second] = [BigInt, Text].map(|ty| Arc::new(Schema::new(&[("id", ty)], 1)));
+    let table = Arc::new(Table::new(TableId(1), "t".into(), first.clone()));
+    statement.plan_for(&CopyDecoder::new(&statement, &table, &TimeZone::utc(), &TxnSettings::default()).unwrap().row);
+    assert!(statement.direct_plan(&first).is_some() && statement.direct_plan(&second).is_none());
 }
 
 #[test]

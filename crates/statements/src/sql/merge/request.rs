@@ -212,22 +212,11 @@ impl<'a> MergeRequest<'a> {
 
     pub fn places(&self) -> Result<ParameterPlaces> {
         let mut places = ParameterPlaces::default();
-        let (mut outputs, mut conditions) = (vec![self.clause_number()], Vec::new());
         for clause in &self.clauses {
-            // A condition is read before the values of its clause, and after those of the clauses before it.
-            if !parameters_in(&clause.condition).iter().any(|index| places.is_first_plain.contains_key(index)) {
-                conditions.push(clause.condition.clone());
-            }
-            for (index, expr) in &clause.assignments {
-                if !places.take(expr, &self.table.schema.columns[*index]) && !syntax::is_default_keyword(expr) {
-                    outputs.push(expr.clone());
-                }
-            }
+            places.clauses.push(self.query(vec![clause.condition.clone()])?.into());
+            let values = clause.assignments.iter().map(|(index, value)| (value, &self.table.schema.columns[*index]));
+            places.add_values(values, |values| self.query(values))?;
         }
-        places.queries.push(self.query(outputs)?);
-        // A `CASE`, because two conditions may be alike, and two items of a select list may not.
-        let chosen = case(conditions.into_iter().map(|condition| (condition, number(0))));
-        places.earlier.push(self.query(vec![chosen])?);
         places.substitutes.push(target::no_rows(&self.table)?);
         Ok(places)
     }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use silt_core::catalog::{OnCommit, Table};
+use silt_core::catalog::{Catalog, OnCommit, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, ErrorKind, Result};
 use silt_fold::load::{ShuffleObject, TableLoader};
-use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot};
+use silt_log::{LoadCommand, LoadPhase, OpenLoad, Premise, Snapshot};
 use silt_store::{ExternalObject, ExternalStore};
 use silt_txn::table_write::{KeySelection, TableWrite};
 use silt_txn::values::literal::Bindings;
@@ -62,7 +62,8 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     let load = FileLoad::new(&statement, &table, bindings.zone(), &resources.settings);
     let privileges = load.row(&statement.columns)?.privileges();
     workspace.authorize(&table, privileges).await?;
-    let is_empty = is_empty(loader, workspace, &snapshot, &table).await?;
+    let may_be_bulk = may_be_bulk(workspace, &snapshot, &table);
+    let is_empty = may_be_bulk && loader.is_empty(&snapshot, &table).await?;
 
     let objects = silt_files::list_objects(&store, location, statement.is_folder).await?;
     Box::pin(uploads::refuse_unfinished_exports(&store, location, &objects)).await?;
@@ -72,14 +73,25 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     }
     let survey = Box::pin(InputSurvey::of(loader, &store, &objects, &load)).await?;
     let input_bytes: u64 = objects.iter().map(|object| object.size_bytes).sum();
+    let (appends, has_jsonb_key) = (statement.options.file.appends, jsonb_keys::is_in(&table.schema));
+    if appends {
+        syntax::refuse(!may_be_bulk, "APPEND after DDL or a write of its table, or with ON COMMIT DELETE ROWS,")?;
+        syntax::refuse(survey.may_delete, "APPEND with _deleted")?;
+        syntax::refuse(has_jsonb_key, "APPEND to a table whose key has JSONB")?;
+    }
     // A bulk load's keys do not pass through this node, which must check those that have `JSONB`.
-    let is_bulk = is_empty
-        && !survey.may_delete
-        && !jsonb_keys::is_in(&table.schema)
-        && (is_last || input_bytes >= loader.settings.min_bulk_in_block_bytes);
-    let generates_keys = check_generated(&snapshot, &table, &survey.generated)?;
-    let bulk = is_bulk.then(|| loader.bulk_terms(&snapshot, &table, survey.rows));
-    let open = loader.context.log.begin_load(loader.context.name.clone(), table.id, bulk).await?;
+    let is_bulk = appends
+        || (is_empty
+            && !survey.may_delete
+            && !has_jsonb_key
+            && (is_last || input_bytes >= loader.settings.min_bulk_in_block_bytes));
+    let generates_keys = check_generated(workspace, &catalog, &snapshot, &table, &survey.generated)?;
+    let open = if appends && !is_empty {
+        Box::pin(loader.begin_append(&table)).await?
+    } else {
+        let bulk = is_bulk.then(|| loader.bulk_terms(&snapshot, &table, survey.rows));
+        loader.context.log.begin_load(loader.context.name.clone(), table.id, bulk).await?
+    };
     let sections = confirm_change(&store, &objects, survey.divide(loader, &open, location).await).await?;
 
     let common = LoadStatement {
@@ -119,23 +131,30 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     Ok(rows)
 }
 
-/// Whether the table is empty at the snapshot, and the transaction has done nothing that a bulk load could not precede.
-async fn is_empty(loader: &TableLoader, workspace: &Workspace, snapshot: &Snapshot, table: &Table) -> Result<bool> {
+/// Whether the transaction has done nothing that a bulk load could not precede.
+fn may_be_bulk(workspace: &Workspace, snapshot: &Snapshot, table: &Table) -> bool {
     // `ON COMMIT DELETE ROWS` works by leaving writes out of the commit, and a bulk load is not among those.
     let keeps_rows =
         snapshot.catalog.annotations.get(&table.name).is_none_or(|it| it.on_commit == OnCommit::PreserveRows);
-    Ok(keeps_rows && workspace.writes().may_bulk_load(table.id) && loader.is_empty(snapshot, table).await?)
+    keeps_rows && workspace.writes().may_bulk_load(table.id)
 }
 
-/// Checks that other nodes can take values from the sequences of these columns. Returns whether one is a part of the key.
-fn check_generated(snapshot: &Snapshot, table: &Table, generated: &[usize]) -> Result<bool> {
-    let committed = snapshot.catalog.tables.get(&table.id);
+/// Checks that other nodes can take values from the counters of these columns, and has the commit rely on those as its own draws
+/// would. Returns whether one is a part of the key.
+fn check_generated(
+    workspace: &mut Workspace,
+    own: &Catalog,
+    snapshot: &Snapshot,
+    table: &Table,
+    generated: &[usize],
+) -> Result<bool> {
     let mut columns = generated.iter().map(|&index| &table.schema.columns[index]);
-    let is_private = columns
-        .clone()
-        .filter_map(Column::sequence)
-        .any(|sequence| committed.is_none_or(|committed| !committed.schema.has_sequence(sequence.id)));
-    syntax::refuse(is_private, "loading values from a sequence that this transaction has created")?;
+    for pointer in columns.clone().filter_map(Column::counter) {
+        let premise = Premise::counter(own, pointer.id);
+        let is_private = premise.check(&snapshot.catalog).is_err();
+        syntax::refuse(is_private, "loading values from a sequence that this transaction has created or set")?;
+        workspace.rely_on([premise]);
+    }
     Ok(columns.any(|column| table.schema.key.contains(&column.id)))
 }
 

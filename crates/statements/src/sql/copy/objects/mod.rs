@@ -4,6 +4,7 @@
 //! **sections**, and has the query nodes decode those into changes. What becomes of the changes depends on the table:
 //!
 //! - If it has no rows and no markers, they are written straight into base files, and the transaction commits those.
+//!   With the option `APPEND` they are whatever it has, but their keys must be new.
 //! - Otherwise the coordinator reads them back in order into the transaction's write set, like any other upserts.
 //!
 //! Either way the table ends up as if the objects had been upserted in order of name and then of row, in one commit.

@@ -105,7 +105,7 @@ pub(super) async fn read_sections(resources: Arc<Resources>, task: ReadSections)
     let mut bindings = workspace.begin_statement(&[], &settings);
     bindings.now_micros = now_micros;
     let settings = TxnSettings { batch_bytes: BATCH_BYTES, ..resources.settings.clone() };
-    let shuffle = ShuffleWriter::new(loader, task.target, &table.schema);
+    let shuffle = ShuffleWriter::new(loader, task.target.clone(), &table.schema);
     let load = FileLoad::new(&statement, &table, bindings.zone(), &settings);
     let mut reader =
         SectionReader { loader, store, load, table, workspace, bindings, shuffle, memory, other_bytes, decoding_bytes };

@@ -8,10 +8,10 @@
 //! claim ─▶ list ─▶ put the parts ─▶ probe ─▶ list ─▶ release the claim ─▶ the statement takes the outcome
 //! ```
 //!
-//! The *claim* is an empty object, which is made only if its name is free. Of statements that race for a prefix, it lets one go
+//! The *claim* is an object that holds the id, and is made only if its name is free. Of statements that race for a prefix, it lets one go
 //! on while the others have written nothing. Its name is used again, so a late request can break it. Safety therefore rests
 //! on the last listing: of two statements that both wrote parts, at least one sees the other's, and fails. The claim also tells a
-//! load that the export may yet fail.
+//! load that the export may yet fail. One that names another export says nothing of these parts: its put may have come late.
 //!
 //! The node's endpoint may lead to a copy of the store. The [probe](Fence::confirm_endpoint) shows that it does not, and the last listing that it did not
 //! while the parts were put.
@@ -35,6 +35,8 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 pub(super) const OBJECTS_AT_ONCE: usize = 4;
 /// Readers of Parquet folders pass over names that begin with an underscore.
 const CLAIM: &str = "_EXPORTING";
+/// The length of an export's id, and so of a claim. Earlier releases made empty claims.
+const ID_BYTES: usize = 16;
 /// How many claims a load looks for at once.
 const CLAIMS_AT_ONCE: usize = 32;
 /// How often the clean-up is tried again while the store is away, and how long it pauses in between.
@@ -65,12 +67,13 @@ pub(super) struct ExportUploads {
 
 impl ExportUploads {
     pub fn new(store: ExternalStore, location: BucketLocation, id: u64, cluster: Option<Fence>) -> Self {
-        Self { store, location, id: format!("{id:016x}"), cluster, made: Vec::new() }
+        Self { store, location, id: format!("{id:0ID_BYTES$x}"), cluster, made: Vec::new() }
     }
 
-    /// Fails if the prefix has any object that is neither empty nor this export's. Otherwise returns the keys of this export's.
+    /// Fails if the prefix has any object that is not empty, a claim or this export's. Otherwise returns the keys of this export's.
     pub async fn refuse_others(&self) -> Result<BTreeSet<String>> {
-        let objects = self.store.list(&self.location).await?;
+        let mut objects = self.store.list(&self.location).await?;
+        objects.retain(|object| object.key.rsplit('/').next() != Some(CLAIM));
         let Some(other) = objects.iter().find(|object| !self.is_own(&object.key)) else {
             return Ok(objects.into_iter().map(|object| object.key).collect());
         };
@@ -187,7 +190,7 @@ impl ExportUploads {
 
     async fn claim(&mut self) -> Result<()> {
         let claim = self.key_of(CLAIM);
-        match self.store.create(&claim, Bytes::new()).await {
+        match self.store.create(&claim, self.id.clone().into()).await {
             Err(error) if error.sql_state() == SqlState::DUPLICATE_FILE => {
                 Err(error.with_hint("Another COPY is writing there, or is cleaning up. If none is, empty the folder."))
             }
@@ -202,7 +205,7 @@ impl ExportUploads {
     async fn claim_again(&self, claim: &str) -> Result<bool> {
         let mut retries_left = CLEAN_UP_RETRIES;
         loop {
-            match self.store.create(claim, Bytes::new()).await {
+            match self.store.create(claim, self.id.clone().into()).await {
                 Err(error) if error.sql_state() == SqlState::DUPLICATE_FILE => {
                     return Ok(retries_left < CLEAN_UP_RETRIES);
                 }
@@ -241,6 +244,20 @@ fn export_of(key: &str) -> Option<(&str, &str)> {
     ExportPart::at(key).map(|part| (part.folder, part.id))
 }
 
+/// The key of the claim on the folder of an export, unless there is none or it names another export.
+async fn claim_of(store: &ExternalStore, (folder, id): (&str, &str)) -> Result<Option<String>> {
+    let Some(claim) = store.head(&key_in(folder, CLAIM)).await? else { return Ok(None) };
+    if claim.size_bytes != ID_BYTES as u64 {
+        return Ok(Some(claim.key));
+    }
+    match store.read(&claim, 0..claim.size_bytes).await {
+        Ok(owner) => Ok((owner == id).then_some(claim.key)),
+        // It has just been released.
+        Err(error) if ExternalStore::is_change(&error) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
 /// Fails unless `objects`, which were listed at `location`, have all the parts of each export that they have any of. A part that
 /// the location itself names is wanted alone.
 pub(super) async fn refuse_unfinished_exports(
@@ -253,11 +270,10 @@ pub(super) async fn refuse_unfinished_exports(
     if exports.is_empty() {
         return Ok(());
     }
-    let claims = Vec::from_iter(exports.iter().map(|(folder, _)| key_in(folder, CLAIM)));
-    for claims in claims.chunks(CLAIMS_AT_ONCE) {
-        let found = try_join_all(claims.iter().map(|claim| store.head(claim))).await?;
+    for some in Vec::from_iter(exports.iter().copied()).chunks(CLAIMS_AT_ONCE) {
+        let found = try_join_all(some.iter().map(|export| claim_of(store, *export))).await?;
         if let Some(claim) = found.iter().flatten().next() {
-            let message = format!("{} exists, so the export beside it may not be complete", store.url_of(&claim.key));
+            let message = format!("{} exists, so the export beside it may not be complete", store.url_of(claim));
             return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message).with_hint(
                 "Wait until that COPY has ended. If it succeeded, delete that object. If not, empty the folder and export again.",
             ));
