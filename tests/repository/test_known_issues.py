@@ -5,7 +5,7 @@ import unittest
 
 from files import ROOT
 
-BUG = r"\b[A-Z]-\d+\b"
+BUG = r"\b[A-Z]{1,2}-\d+\b"
 
 
 class KnownIssues(unittest.TestCase):
