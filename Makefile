@@ -26,7 +26,7 @@ changed: tools
 lint: tools
 	.ci/lint-python
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --workspace --all-targets --locked --target-dir target/clippy -- -D warnings
 
 tools:
 	.ci/install-tools

@@ -15,6 +15,7 @@ from suites import Suite
 # The shell is process 1 there: it reaps orphans, and its end ends the rest. So does the end of this process.
 ISOLATED = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
 ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
+FAILED_CASE = r"FAILED \S+ (\w+\.\w+):"
 
 
 @functools.cache
@@ -51,8 +52,19 @@ def counts(log: str, has_passed: bool) -> Counts:
 
 
 def reasons(log: str) -> list[str]:
-    """The lines that name a failed test. A panic's message is on the line after its name."""
-    return [" ".join(it.split())[:600] for it in re.findall(r"^(?:FAILED [A-Z]-|FAIL: |ERROR: |thread '.* panicked at .*\n).*", log, re.MULTILINE)]
+    """The lines that say why a test failed. A panic's message is on the line after its name."""
+    beginnings = rf"{FAILED_CASE}|FAIL: |ERROR: |thread '.* panicked at .*\n"
+    return [" ".join(it[0].split())[:600] for it in re.finditer(rf"^(?:{beginnings}).*", log, re.MULTILINE)]
+
+
+def failed_tests(log: str) -> list[str]:
+    """Their names, as the runner of the bugs' cases, Cargo, unittest and pytest give them."""
+    forms = FAILED_CASE, r"test (.+) \.\.\. FAILED$", r"(?:FAIL|ERROR): (\w+) \(", r"(?:FAILED|ERROR) \S+\.py::(\S+)"
+    found = [it[it.lastindex or 0] for it in re.finditer(f"^(?:{'|'.join(forms)})", log, re.MULTILINE)]
+    # Cargo's list at the end also has those whose own line a child's output has broken.
+    for names in re.findall(r"^failures:\n((?:    .+\n)+)", log, re.MULTILINE):
+        found += map(str.strip, names.splitlines())
+    return list(dict.fromkeys(found))
 
 
 @dataclass
@@ -69,7 +81,7 @@ class Process:
         self.scratch = Path(tempfile.mkdtemp(prefix="silt-"))
         self.scratch.chmod(0o1777)  # PostgreSQL runs as another user.
         variables = os.environ | suite.variables | {"TMPDIR": str(self.scratch), "PYTHONUNBUFFERED": "1"}
-        line = [*ISOLATED, *suite.command] if can_isolate() else suite.command
+        line = [*ISOLATED, *suite.command] if can_isolate() and not suite.starts_with_the_build else suite.command
         with self.log.open("w") as log:
             self.child = subprocess.Popen(line, cwd=suite.folder, env=variables, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 

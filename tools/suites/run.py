@@ -15,17 +15,18 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from process import Counts, Outcome, Process, can_isolate, reasons
+from process import Counts, Outcome, Process, can_isolate, failed_tests, reasons
 from suites import ROOT, Suite, build, scripts
 
 LOGS = ROOT / "target/test-logs"
 LOG_LINES_SHOWN = 60
 REASONS_SHOWN = 4
 PROGRESS_INTERVAL_S = 120
+LONGEST_PROGRAMS = "silt.cluster", "silt.with-history", "simulation.simulation"
 
 
 @dataclass
@@ -38,6 +39,7 @@ class Budget:
         together = [suite, *running]
         return not running or (
             not any(it.is_alone for it in together)
+            and not (any(it.compiles for it in together) and any(it.is_real_time for it in together))
             and sum(it.cores for it in together) <= self.cores
             and sum(it.gigabytes for it in together) <= self.gigabytes
         )
@@ -47,10 +49,10 @@ def available_gigabytes() -> float:
     return int(re.findall(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())[0]) / 1e6
 
 
-def run(suites: list[Suite], budget: Budget, logs: Path) -> Iterator[Outcome]:
-    """Starts the first waiting suite that fits, whenever one does."""
-    waiting, last_progress = list(suites), time.monotonic()
-    running: list[Process] = []
+def run(suites: list[Suite], budget: Budget, logs: Path, started: Iterable[Process] = ()) -> Iterator[Outcome]:
+    """Starts the first waiting suite that fits, whenever one does. Some may have been `started` already."""
+    running, last_progress = list(started), time.monotonic()
+    waiting = [it for it in suites if it.name not in {process.suite.name for process in running}]
     try:
         while waiting or running:
             if suite := next((it for it in waiting if budget.admits(it, [process.suite for process in running])), None):
@@ -68,14 +70,19 @@ def run(suites: list[Suite], budget: Budget, logs: Path) -> Iterator[Outcome]:
             process.end()
 
 
+def in_order(built: list[Suite], others: list[Suite]) -> list[Suite]:
+    """What compiles comes first, so that nothing which runs in real time has started yet. Then the longest do."""
+    longest = [it for it in built if it.name in LONGEST_PROGRAMS]
+    return sorted([*longest, *others, *(it for it in built if it not in longest)], key=lambda it: (it.is_alone, not it.compiles))
+
+
 def choose(names: list[str], budget: Budget) -> list[Suite]:
     suites = scripts(budget.gigabytes)
     if not names or not set(names) <= {it.name for it in suites if not it.needs_build}:
         began = time.monotonic()
         built = build()
         print(f"built in {time.monotonic() - began:.0f} s", flush=True)
-        # The cluster tests and the simulation are among the longest, and the other programs among the shortest.
-        suites = sorted([*built[:2], *suites, *built[2:]], key=lambda it: it.is_alone)
+        suites = in_order(built, suites)
     if unknown := [name for name in names if not any(it.answers_to(name) for it in suites)]:
         raise LookupError(f"no suite is called {', '.join(unknown)}. There are: {' '.join(sorted(it.name for it in suites))}")
     return [it for it in suites if not names or any(map(it.answers_to, names))]
@@ -90,10 +97,12 @@ def report(outcomes: list[Outcome], seconds: float) -> Counts:
     for outcome in failures:
         print(f"\n--- The end of {outcome.log}", *outcome.log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:], sep="\n")
     print()
-    # Only the last lines of a run may be kept, so they say why.
+    # Only the last lines of a run may be kept, so they say why, and then name every test.
     for outcome in failures:
         print(line_of(outcome), *reasons(outcome.log.read_text(errors="replace"))[-REASONS_SHOWN:], sep="\n    ")
     print(f"The suites took {seconds:.0f} s. Their logs are in {LOGS}.")
+    for outcome in failures:
+        print(f"Failed in {outcome.suite.name}:", *failed_tests(outcome.log.read_text(errors="replace")) or ["the suite as a whole"])
     total = Counts(sum(it.counts.passed for it in outcomes), sum(it.counts.failed for it in outcomes))
     print(total)
     return total
@@ -111,11 +120,17 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
     budget = Budget(options.cores if can_isolate() else 1, options.gigabytes)
+    LOGS.mkdir(parents=True, exist_ok=True)
+    # Much of the build is a chain of crates that leaves most cores idle.
+    is_whole_run = not options.suites and not options.list and budget.cores > 1
+    started = [Process(it, LOGS) for it in scripts(budget.gigabytes) if it.starts_with_the_build and is_whole_run]
     try:
         suites = choose(options.suites, budget)
     except LookupError as error:
         parser.error(str(error))
     except subprocess.CalledProcessError:
+        for process in started:
+            process.end()
         print("The build failed.", Counts(0, 1), sep="\n")
         return 1
     for suite in suites:
@@ -124,9 +139,8 @@ def main() -> int:
         print(*(f"{it.name:24} {' '.join(it.command)}" for it in suites), sep="\n")
         return 0
 
-    LOGS.mkdir(parents=True, exist_ok=True)
     began, outcomes = time.monotonic(), []
-    for outcome in run(suites, budget, LOGS):
+    for outcome in run(suites, budget, LOGS, started):
         print(line_of(outcome), flush=True)
         outcomes.append(outcome)
     return int(report(outcomes, time.monotonic() - began).failed > 0)

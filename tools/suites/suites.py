@@ -28,6 +28,18 @@ class Suite:
     needs_build: bool = True
     # It measures a rate, so nothing else runs beside it.
     is_alone: bool = False
+    # A compiler takes every core, so it does not run beside tests that have limits in real time.
+    compiles: bool = False
+    is_simulated: bool = False
+
+    @property
+    def is_real_time(self) -> bool:
+        return self.needs_build and not self.compiles and not self.is_simulated
+
+    @property
+    def starts_with_the_build(self) -> bool:
+        """It may then be the first to want a crate, so it keeps the machine's network."""
+        return self.compiles and not self.needs_build
 
     def answers_to(self, name: str) -> bool:
         """`log.unit` is also chosen by `log`, and by `unit`."""
@@ -41,10 +53,12 @@ def unittests(folder: str, python: str = PYTHON) -> list[str]:
 def scripts(budget_gigabytes: float) -> list[Suite]:
     for_bugs = min(60, budget_gigabytes * 0.55)
     bugs = [PYTHON, "tests/bugs/run.py", SILT, f"--gigabytes={for_bugs:.0f}"]
-    clippy = ["cargo", "clippy", *CARGO_FLAGS, "--offline", "--all-targets", "--jobs=6", "--", "-D", "warnings"]
+    # In the build's folder it would wait for the build's lock.
+    clippy = ["cargo", "clippy", *CARGO_FLAGS, "--all-targets", "--target-dir=target/clippy", "--", "-D", "warnings"]
     return [
+        Suite("doctests", ["cargo", "test", *CARGO_FLAGS, "--offline", "--doc", "--no-fail-fast"], compiles=True),
+        Suite("lint.clippy", clippy, cores=8, gigabytes=12, needs_build=False, compiles=True),
         Suite("bugs.crowd", [*bugs, "--part=crowd"], cores=10, gigabytes=for_bugs),
-        Suite("lint.clippy", clippy, cores=4, gigabytes=6),
         Suite("dbt", [PYTHON, "tests/dbt/run.py", SILT], cores=2, gigabytes=3),
         Suite("races", [PYTHON, "tests/races/run.py", SILT], cores=3, gigabytes=3),
         Suite("edges", [PYTHON, "tests/differential/edges.py", SILT], cores=6, gigabytes=4),
@@ -55,7 +69,6 @@ def scripts(budget_gigabytes: float) -> list[Suite]:
         Suite("watching", unittests("tests/watching"), cores=3, gigabytes=5),
         Suite("peers", unittests("tools/peers"), cores=2, gigabytes=2),
         Suite("written", [PYTHON, "tests/differential/written.py"], needs_build=False),
-        Suite("doctests", ["cargo", "test", *CARGO_FLAGS, "--offline", "--doc", "--no-fail-fast"]),
         Suite("audit", unittests("tests/audit"), needs_build=False),
         Suite("repository", unittests("tests/repository"), needs_build=False),
         Suite("suites", unittests("tools/suites"), needs_build=False),
@@ -77,7 +90,7 @@ def program(name: str, executable: str, folder: Path) -> Suite:
         # It would keep every core busy, and starve the suites that run in real time.
         cores = sorted(os.sched_getaffinity(0))[-10:]
         suite.command = ["taskset", "--cpu-list", ",".join(map(str, cores)), executable]
-        suite.cores, suite.gigabytes = len(cores), 8
+        suite.cores, suite.gigabytes, suite.is_simulated = len(cores), 8, True
     else:
         suite.variables["RUST_TEST_THREADS"] = str(min(suite.cores, len(os.sched_getaffinity(0))))
     return suite

@@ -1,14 +1,16 @@
 """Suites share the machine only as far as its budget allows, and no failure is lost on the way to the last line."""
 
+import contextlib
+import io
 import json
 import sys
 import tempfile
 import unittest
 from pathlib import Path
 
-from process import Counts, can_isolate, counts, reasons
-from run import Budget, run
-from suites import ROOT, Suite, programs, scripts
+from process import Counts, Outcome, Process, can_isolate, counts, failed_tests, reasons
+from run import Budget, in_order, report, run
+from suites import ROOT, Suite, program, programs, scripts
 
 
 class Running(unittest.TestCase):
@@ -23,7 +25,7 @@ class Running(unittest.TestCase):
 
     def test_suites_that_exceed_the_budget_or_must_be_alone_never_overlap(self):
         script = "mkdir turn && sleep 0.4 && rmdir turn"
-        for claims in {"cores": 4}, {"cores": 99}, {"gigabytes": 10}, {"is_alone": True}:
+        for claims in {"cores": 4}, {"cores": 99}, {"gigabytes": 10}, {"is_alone": True}, {"compiles": True}:
             first, second = self.shell("first", script), self.shell("second", script, **claims)
             for order in (first, second), (second, first):
                 self.assertEqual([it.counts for it in self.run_all(*order).values()], [Counts(1, 0)] * 2, claims)
@@ -47,11 +49,42 @@ while not os.path.exists(sys.argv[2]):
         self.assertEqual((outcomes["bad"].counts, outcomes["bad"].log.read_text()), (Counts(0, 1), "why\n"))
         self.assertEqual(outcomes["good"].counts, Counts(1, 0))
 
+    def test_the_last_lines_name_every_failed_test(self):
+        names = [f"module.case_{number}" for number in range(12)]
+        (cases := self.folder / "cases").write_text("".join(f"FAILED - {name}: broken {'why ' * 200}\n" for name in names))
+        (lint := self.folder / "lint").write_text("error: unused\n")
+        with contextlib.redirect_stdout(io.StringIO()) as output:
+            report([Outcome(Suite(log.name, []), 1, Counts(0, 1), log) for log in (cases, lint)], 1)
+        ending = [f"Failed in cases: {' '.join(names)}", "Failed in lint: the suite as a whole", "0 passed, 2 failed"]
+        self.assertEqual(output.getvalue().splitlines()[-3:], ending)
+
+    def test_only_what_has_no_limits_in_real_time_starts_beside_the_compilers(self):
+        built = [program(name, "/program", self.folder) for name in ("log.unit", "silt.cluster", "simulation.simulation")]
+        budget, running = Budget(cores=999, gigabytes=999), []
+        for suite in in_order(built, scripts(100)):
+            running += [suite] * budget.admits(suite, running)
+        self.assertEqual([it.name for it in running if it.needs_build], ["doctests", "simulation.simulation"])
+
+    def test_a_compiler_that_started_with_the_build_runs_once_and_is_waited_for(self):
+        compiler = self.shell("compiler", "mkdir began && sleep 0.4 && mkdir ended", compiles=True, needs_build=False)
+        outcomes = run([self.shell("test", "rmdir ended"), compiler], Budget(4, 10), self.folder, [Process(compiler, self.folder)])
+        self.assertEqual([(it.suite.name, it.counts) for it in outcomes], [("compiler", Counts(1, 0)), ("test", Counts(1, 0))])
+
 
 class Logs(unittest.TestCase):
     def test_the_reasons_of_each_kind_of_log_are_found(self):
         log = "passed 1 s\nFAILED L-1 a.b: error\nthread 'c' panicked at c.rs:1:1:\nit gave 2\nnote\nFAIL: test_d\nFAILED (failures=1)\n"
         self.assertEqual(reasons(log), ["FAILED L-1 a.b: error", "thread 'c' panicked at c.rs:1:1: it gave 2", "FAIL: test_d"])
+
+    def test_a_case_is_found_whatever_its_id(self):
+        lines = [f"FAILED {bug} a.b{number}: error" for number, bug in enumerate(["L-1", "CI-4", "-"])]
+        self.assertEqual(reasons("\n".join(lines)), lines)
+        self.assertEqual(failed_tests("\n".join(lines)), ["a.b0", "a.b1", "a.b2"])
+
+    def test_the_failed_tests_of_each_kind_of_log_are_named_once(self):
+        cargo = "test a::b ... FAILED\ntest a::c ... ok\ntest a::d ... noise\nFAILED\nfailures:\n    a::b\n    a::d\n\n"
+        python = "FAIL: test_e (m.C.test_e)\nERROR: setUpClass (m.D)\nFAILED (failures=1)\nFAILED t/test_m.py::C::test_f - why\n"
+        self.assertEqual(failed_tests(cargo + python), ["a::b", "test_e", "setUpClass", "C::test_f", "a::d"])
 
     def test_each_kind_of_log_is_counted(self):
         for log, has_passed, expected in [
