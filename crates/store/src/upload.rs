@@ -120,11 +120,10 @@ impl Store {
 
     async fn put_in_parts(&self, s3: &AmazonS3, path: &Path, bytes: &Bytes) -> Result<()> {
         self.until_writable().await?;
-        let begin = || async { Ok(s3.create_multipart(path).await?) };
-        let upload = self.sender.send(self.request("begin_upload", 0, false), begin).await?;
-        let (finished, is_finished) = oneshot::channel();
-        // A task of its own outlives a put that is cancelled.
-        tokio::spawn(self.clone().abort_unless_finished(s3.clone(), path.clone(), upload.clone(), is_finished));
+        let ((begun, upload), (finished, is_finished)) = (oneshot::channel(), oneshot::channel());
+        // A task of its own outlives a put that is cancelled, even before the store has told the upload's id.
+        tokio::spawn(self.clone().keep_upload(s3.clone(), path.clone(), begun, is_finished));
+        let upload = upload.await.map_err(Error::internal)??;
         self.finish_upload(s3, path, &upload, bytes).await.map_err(|error| match error.kind {
             // The store has forgotten the upload. Nothing refers to this object yet, so nothing is damaged.
             ErrorKind::Corrupt => Error::retry(error.message),
@@ -134,15 +133,21 @@ impl Store {
         Ok(())
     }
 
-    /// If this fails too, the parts are left to the bucket's rule for unfinished uploads.
-    async fn abort_unless_finished(
+    /// Begins an upload, and aborts it unless it is finished. If that fails too, the parts are left to the bucket's rule for
+    /// unfinished uploads.
+    async fn keep_upload(
         self,
         s3: AmazonS3,
         path: Path,
-        upload: MultipartId,
+        begun: oneshot::Sender<Result<MultipartId>>,
         finished: oneshot::Receiver<()>,
     ) {
-        if finished.await.is_err() {
+        let begin = || async { Ok(s3.create_multipart(&path).await?) };
+        let upload = self.sender.send(self.request("begin_upload", 0, false), begin).await;
+        begun.send(upload.clone()).ok();
+        if let Ok(upload) = upload
+            && finished.await.is_err()
+        {
             let abort = || async { Ok(s3.abort_multipart(&path, &upload).await?) };
             let outcome = self.sender.send(self.request("abort_upload", 0, false), abort).await;
             // The store answers 404 for an upload that it has forgotten.

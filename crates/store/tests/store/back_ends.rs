@@ -12,7 +12,8 @@ use silt_emulator::{BUCKET, Emulator, FaultModel, KEY};
 use silt_host::Random;
 use silt_store::{PutOutcome, Store, StoreSettings, WritePermit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 /// Serves until the test's runtime ends.
 async fn s3(folder: &std::path::Path, model: FaultModel) -> Store {
@@ -128,17 +129,50 @@ async fn s3_with_a_kms_key_keeps_the_contract_and_aborts_a_cancelled_upload() {
     let folder = tempfile::tempdir().unwrap();
     let store =
         s3_with(builder(), folder.path(), FaultModel { upload_bytes_per_second: 1.0, ..FaultModel::none() }).await;
-    let until_uploads_are = async |count| {
-        while std::fs::read_dir(folder.path().join(".uploads")).unwrap().count() != count {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
+    cancel_an_upload(&store, folder.path()).await;
+    tokio::time::timeout(Duration::from_secs(60), until_uploads_are(0, folder.path())).await.unwrap();
+}
+
+async fn until_uploads_are(count: usize, folder: &std::path::Path) {
+    while std::fs::read_dir(folder.join(".uploads")).unwrap().count() != count {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// It is cancelled once the emulator in this folder has begun it.
+async fn cancel_an_upload(store: &Store, folder: &std::path::Path) {
     let name = ObjectName::from("large");
     tokio::select! {
         outcome = store.put(&name, pattern(9 << 20)) => panic!("{outcome:?}"),
-        () = until_uploads_are(1) => {}
+        () = until_uploads_are(1, folder) => {}
     }
-    tokio::time::timeout(Duration::from_secs(60), until_uploads_are(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_upload_that_is_cancelled_before_its_id_has_come_is_aborted() {
+    let folder = tempfile::tempdir().unwrap();
+    let (emulator, proxy) =
+        tokio::try_join!(TcpListener::bind("127.0.0.1:0"), TcpListener::bind("127.0.0.1:0")).unwrap();
+    let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", proxy.local_addr().unwrap()));
+    let builder = builder.with_bucket_name(BUCKET).with_access_key_id(KEY).with_secret_access_key(KEY);
+    let (store, address) = (patient(Store::s3(builder, "").unwrap()), emulator.local_addr().unwrap());
+    tokio::spawn(Emulator::open(folder.path(), FaultModel::none(), 1).unwrap().serve(emulator));
+    let (open, is_open) = watch::channel(false);
+    tokio::spawn(async move {
+        while let Ok((client, _)) = proxy.accept().await {
+            let (mut requests, mut to_client) = client.into_split();
+            let (mut replies, mut to_store) = TcpStream::connect(address).await.unwrap().into_split();
+            let mut is_open = is_open.clone();
+            tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_store).await });
+            tokio::spawn(async move {
+                is_open.wait_for(|&is_open| is_open).await.ok();
+                tokio::io::copy(&mut replies, &mut to_client).await
+            });
+        }
+    });
+    cancel_an_upload(&store, folder.path()).await;
+    open.send_replace(true);
+    tokio::time::timeout(Duration::from_secs(60), until_uploads_are(0, folder.path())).await.unwrap();
 }
 
 #[test]
