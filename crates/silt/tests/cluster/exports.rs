@@ -114,6 +114,20 @@ async fn a_late_put_of_a_cancelled_export_spares_the_next_export() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_late_part_of_a_cancelled_export_spares_the_next_export() {
+    let (gate, bucket, cluster) = Gate::with_cluster(&["PUT /silt/data/out/part"], usize::MAX).await;
+    let client = cluster.client(0).await;
+    gate.cancel_when_held(&client, "COPY (SELECT 0 AS n) TO 's3://silt/data/out'", 1).await;
+    eventually("the clean-up", async || bucket.keys_under("data").await.is_empty().then_some(())).await;
+    rows(&client, EXPORT).await;
+    let parts = bucket.keys_under("data").await;
+    gate.is_open.send_replace(true);
+    eventually("the late part", async || (bucket.keys_under("data").await != parts).then_some(())).await;
+    eventually("the last sweep", async || (bucket.keys_under("data").await == parts).then_some(())).await;
+    assert_eq!(rows_exported(&client).await, ["50000"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_late_claim_of_a_failed_export_does_not_stop_loads_of_the_next_export() {
     let (gate, bucket, cluster) = Gate::with_cluster(&["PUT /silt/data/out/_EXPORTING"], 1).await;
     let client = cluster.client(0).await;

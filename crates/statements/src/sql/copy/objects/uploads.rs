@@ -63,11 +63,13 @@ pub(super) struct ExportUploads {
     cluster: Option<Fence>,
     /// The keys that may exist because of this export, the claim first. A put that failed may still have been stored.
     made: Vec<String>,
+    /// The claim's put has failed, so a claim that is there may be this export's or another's.
+    is_claim_in_doubt: bool,
 }
 
 impl ExportUploads {
     pub fn new(store: ExternalStore, location: BucketLocation, id: u64, cluster: Option<Fence>) -> Self {
-        Self { store, location, id: format!("{id:0ID_BYTES$x}"), cluster, made: Vec::new() }
+        Self { store, location, id: format!("{id:0ID_BYTES$x}"), cluster, made: Vec::new(), is_claim_in_doubt: false }
     }
 
     /// Fails if the prefix has any object that is not empty, a claim or this export's. Otherwise returns the keys of this export's.
@@ -89,7 +91,7 @@ impl ExportUploads {
         mut report: oneshot::Sender<Result<Keep>>,
     ) {
         let (keep, kept) = oneshot::channel();
-        let outcome = match self.upload(objects).await {
+        let outcome = match self.upload(objects, &report).await {
             Ok(true) => tokio::select! {
                 confirmed = self.confirm() => confirmed.map(|()| true),
                 () = report.closed() => Ok(false),
@@ -139,8 +141,13 @@ impl ExportUploads {
         self.delete_made().await.ok();
     }
 
-    /// Returns whether the export is complete. Whatever happens, it first waits for the puts that it has begun.
-    async fn upload(&mut self, mut objects: mpsc::Receiver<Option<EncodedObject>>) -> Result<bool> {
+    /// Returns whether the export is complete. Whatever happens, it first waits for the puts that it has begun. It begins
+    /// none once the statement has ceased to wait for the `report`.
+    async fn upload(
+        &mut self,
+        mut objects: mpsc::Receiver<Option<EncodedObject>>,
+        report: &oneshot::Sender<Result<Keep>>,
+    ) -> Result<bool> {
         self.claim().await?;
         self.refuse_others().await?;
         let store = &self.store.clone();
@@ -153,6 +160,7 @@ impl ExportUploads {
                     outcome = outcome.and(Err(error));
                 },
                 object = objects.recv(), if is_open && running.len() < OBJECTS_AT_ONCE => match object {
+                    _ if report.is_closed() => is_open = false,
                     Some(Some(EncodedObject { bytes, memory, is_last })) => {
                         let number = self.made.len() as u32 - 1;
                         let key = self.key_of(&ExportPart { folder: "", id: &self.id, number, is_last }.name());
@@ -196,6 +204,7 @@ impl ExportUploads {
             }
             created => {
                 self.made.push(claim);
+                self.is_claim_in_doubt = created.is_err();
                 created
             }
         }
@@ -218,6 +227,11 @@ impl ExportUploads {
 
     /// Stops at the first failure. The claim goes last, because it is what keeps another statement out.
     async fn delete_made(&mut self) -> Result<()> {
+        if self.is_claim_in_doubt {
+            // No part is put without the claim.
+            self.made = Vec::from_iter(claim_of(&self.store, (self.location.path(), &self.id)).await?);
+            self.is_claim_in_doubt = false;
+        }
         while !self.made.is_empty() {
             let first = self.made.len().saturating_sub(OBJECTS_AT_ONCE).max(usize::from(self.made.len() > 1));
             try_join_all(self.made[first..].iter().map(|key| self.store.delete(key))).await?;
