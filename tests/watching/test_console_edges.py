@@ -59,6 +59,8 @@ class Page(unittest.TestCase):
             self.browser.expect("[aria-label=Running]", text)
         self.browser.click(f"//tr[td='{texts[0]}']//button[.='Cancel']")
         self.assertEqual(ends[0].result(60), "57014")
+        # If the list was drawn again before the statement had ended, it stands still for as long as the pointer is on a button.
+        self.send_input("Mouse", type="mouseMoved", x=0, y=0)
         until(lambda: texts[0] not in self.browser.text("[aria-label=Running]"), 120, "the rows to move")
         self.click_again(self.place_of(f"//tr[td='{texts[1]}']//button[.='Terminate']"))
         self.assertFalse(happens(ends[1].done, 2))

@@ -74,6 +74,8 @@ silt_core::settings! {
         /// A query whose client is waiting fails with a retryable error, once it has read no block, made no rows and computed
         /// nothing on any node for this long. Zero means no limit.
         pub stall_timeout: Duration = Duration::from_mins(3),
+        /// A worker that answers no probe for this long is given up, and its work is run again elsewhere. In a zone it has four fifths of this.
+        pub worker_timeout: Duration = Duration::from_millis(1250),
         /// Cache warming.
         pub warming: WarmingSettings = WarmingSettings::default(),
     }

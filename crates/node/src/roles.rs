@@ -140,8 +140,9 @@ impl Node {
         routes: &mut Routes,
     ) -> Result<QueryRole> {
         let Settings { engine, txn, .. } = self.settings.clone();
+        let fleet =
+            Fleet::new(self.host.rpc.clone(), self.member.clone(), reader.clone(), engine.worker_timeout, routes);
         let engine = Engine::new(reader.clone(), log.clone(), self.delta_client(), engine, resources.spill_folder)?;
-        let fleet = Fleet::new(self.host.rpc.clone(), self.member.clone(), reader.clone(), routes);
         let transactions = TransactionManager::new(engine.clone(), self.host.clone(), txn);
         let loader = self.loader(log.clone(), resources.load_cores);
         silt_statements::serve_loads(&transactions, loader, resources.external_stores, routes);

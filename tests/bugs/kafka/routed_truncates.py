@@ -15,7 +15,7 @@ from upgraded_warnings import change, expire, upgraded
 def expect_only(db, table, id):
     ids = lambda: outcome(db, f"SELECT id FROM {table} ORDER BY id")
     until(lambda: (id,) in ids())
-    assert happens(lambda: ids() == [(id,)], 3), f"after the TRUNCATE it has {ids()}, and the source is {state(db)}"
+    assert ids() == [(id,)], f"after the TRUNCATE it has {ids()}, and the source is {state(db)}"
 
 
 def reload_orders(topic):

@@ -58,7 +58,7 @@ def dropping_a_restored_source_drops_its_slot():
     with restored() as (origin, client):
         client.execute("DROP SOURCE s")
         until(lambda: outcome(client, "SELECT name FROM silt.sources") == [])
-        assert happens(lambda: leftovers(origin) == [], 3), f"PostgreSQL still has {leftovers(origin)}"
+        assert leftovers(origin) == [], f"PostgreSQL still has {leftovers(origin)}"
 
 
 @case

@@ -57,8 +57,8 @@ struct FleetState {
 
 impl Fleet {
     /// Call it on the runtime that serves the network.
-    pub fn new(rpc: Rpc, me: Member, reader: TableReader, routes: &mut Routes) -> Self {
-        let detector = FailureDetector::new(rpc.clone(), Handle::current(), routes);
+    pub fn new(rpc: Rpc, me: Member, reader: TableReader, worker_timeout: Duration, routes: &mut Routes) -> Self {
+        let detector = FailureDetector::new(rpc.clone(), Handle::current(), worker_timeout, routes);
         Self(Arc::new(FleetState {
             me: Arc::new(me),
             rpc,

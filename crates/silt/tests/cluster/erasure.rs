@@ -36,7 +36,7 @@ fn decode(kind: &str, bytes: &[u8]) -> Vec<u8> {
 }
 
 /// These hold their keys and values as they are, or hold none.
-const PLAIN_KINDS: [&str; 7] = ["cells", "", "pack", "bitmaps", "state", "origin", "cluster"];
+const PLAIN_KINDS: [&str; 8] = ["cells", "", "pack", "bitmaps", "state", "origin", "cluster", "probe"];
 
 /// The kinds of the objects that have the victim's text.
 fn traces_in(store: &Path) -> BTreeSet<String> {
@@ -78,6 +78,8 @@ async fn an_erased_row_leaves_no_trace_even_in_a_restored_cluster() {
         for sql in [&both, "SELECT count(*) FROM emails", "CREATE SNAPSHOT kept", "CREATE TABLE twin CLONE players"] {
             rows(&client, sql).await;
         }
+        // A node that starts may leave such an object for the collector.
+        std::fs::write(store.join("left.probe"), "probe").unwrap();
         let (traces, expected) = (traces_in(&store), ["index", "manifest", "pack", "parquet"]);
         assert!(expected.iter().all(|kind| traces.contains(*kind)), "{traces:?}");
 

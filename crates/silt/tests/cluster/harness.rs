@@ -32,6 +32,8 @@ pub const SILT: &str = env!("CARGO_BIN_EXE_silt");
 pub const PATIENCE: Duration = Duration::from_secs(120);
 /// The leader renews its lease in the bucket even while the cluster is idle. This is for tests that count all other requests.
 pub const NO_RENEWALS: &str = "--set=fold.lease_interval=1h";
+/// For a test that stops no node, and in which no query may be run again. A busy machine can silence a worker for seconds.
+pub const NO_LOST_WORKERS: &str = "--set=engine.worker_timeout=1h,log.down_after=1min";
 const NO_HISTORY: &str = "history.retention=0s";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 25;

@@ -2,18 +2,28 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, connect, error_code, rows, rows_with_retry, try_rows};
+use crate::harness::{Cluster, connect, error_code, eventually, rows, rows_with_retry, try_rows};
 
 const SETUP: &str = "CREATE TABLE t (k SERIAL PRIMARY KEY); INSERT INTO t VALUES (1);
     CREATE ROLE boss SUPERUSER; CREATE USER ann";
 
 async fn ann(cluster: &Cluster) -> Client {
     connect(&cluster.url(1).replace("silt@", "ann@")).await.unwrap()
+}
+
+/// Returns once the node of `ann`'s sessions has heard of it, which ends a session that has the role.
+async fn revoke_and_await_the_news(cluster: &Cluster, admin: &Client, role: &str) {
+    let witness = ann(cluster).await;
+    rows(&witness, &format!("SET ROLE {role}")).await;
+    rows(admin, &format!("REVOKE {role} FROM ann")).await;
+    let is_ended = |error: &tokio_postgres::Error| error.code().is_some_and(|code| code.code() == "28000");
+    eventually("the news", async || try_rows(&witness, "SHOW TIME ZONE").await.err().filter(is_ended)).await;
 }
 
 #[tokio::test]
@@ -54,11 +64,28 @@ async fn no_statement_runs_as_a_role_that_was_revoked_before_it_began() {
             let ann = ann(&cluster).await;
             rows(&ann, &format!("SET ROLE {role}")).await;
             rows(&ann, &format!("BEGIN; {before}; SAVEPOINT chosen; RESET ROLE")).await;
-            rows(&admin, &format!("REVOKE {role} FROM ann")).await;
-            // The session looks at its role only between messages, and this one gets the role back halfway through.
+            revoke_and_await_the_news(&cluster, &admin, role).await;
+            // The session takes the news while it does not have the role, so only the statement's own check can refuse it.
             assert_eq!(error_code(&ann, &format!("ROLLBACK TO chosen; {sql}")).await, "42501", "{role}: {sql}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_session_ends_between_two_statements_of_a_message_if_it_hears_that_its_role_is_revoked() {
+    let cluster = Cluster::start().await;
+    let admin = cluster.client(0).await;
+    rows(&admin, &format!("{SETUP}; GRANT boss TO ann")).await;
+    let ann = ann(&cluster).await;
+    rows(&ann, "SET ROLE boss").await;
+    // The first statement cannot end until its rows are read.
+    let message = "SELECT n || repeat('x', 1000) FROM generate_series(1, 100000) AS s (n); DROP TABLE t";
+    let mut replies = std::pin::pin!(ann.simple_query_raw(message).await.unwrap());
+    replies.try_next().await.unwrap();
+    revoke_and_await_the_news(&cluster, &admin, "boss").await;
+    let error = replies.try_for_each(async |_| Ok(())).await.unwrap_err();
+    assert_eq!(error.code().map(|code| code.code()), Some("28000"), "{error:?}");
+    assert_eq!(rows(&admin, "TABLE t").await, ["1"]);
 }
 
 #[tokio::test]

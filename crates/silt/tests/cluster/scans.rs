@@ -104,10 +104,14 @@ async fn many_scans_of_the_delta_fetch_it_once() {
     }
     let fetched = async || cluster.metric("query-1", "silt_scan_delta_bytes_total").await;
     let mut bytes = Vec::new();
-    for (table, scans) in [("once", 1), ("often", 30)] {
+    // A node follows a table once it has scanned it, and counts those bytes elsewhere. So `once` is scanned only when it is full.
+    for (table, scans, first_scanned_round) in [("once", 1, 2), ("often", 30, 0)] {
         let (before, clients) = (fetched().await, join_all((0..scans).map(|_| cluster.client(0))).await);
         for round in 0..3 {
             fill(&client, table, round * 40_000..round * 40_000 + 50_000).await;
+            if round < first_scanned_round {
+                continue;
+            }
             let sql = format!("SELECT count(*), sum(v) > 0, max(w) FROM {table}");
             for answer in join_all(clients.iter().map(|client| rows(client, &sql))).await {
                 assert_eq!(answer, [format!("{}|t|w9", round * 40_000 + 50_000)]);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::SinkExt;
 
 use self::workload::{SCHEMA, TABLES};
-use crate::harness::{Cluster, rows};
+use crate::harness::{Cluster, NO_LOST_WORKERS, rows};
 
 const SCALE: f64 = 0.02;
 
@@ -27,7 +27,7 @@ const CHANGES: [&str; 7] = [
 
 #[tokio::test]
 async fn the_answers_are_duckdbs() {
-    let cluster = Cluster::with(&["--query-nodes=3"]).await;
+    let cluster = Cluster::with(&["--query-nodes=3", NO_LOST_WORKERS]).await;
     let (client, folder) = (cluster.client(0).await, tempfile::tempdir().unwrap());
     let mut history = vec![SCHEMA.to_owned()];
     rows(&client, "ALTER SYSTEM SET folding = off").await;

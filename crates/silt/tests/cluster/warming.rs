@@ -224,8 +224,14 @@ async fn a_share_larger_than_the_cache_is_loaded_once_and_hottest_first() {
     eventually("the heat to be published", async || sees_everything().await.then_some(())).await;
     cluster.kill("query-1").await;
     cluster.up().await;
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    let loaded = cluster.metric("query-1", "silt_cache_loaded_bytes_total").await;
+    let metric = async |name| cluster.metric("query-1", name).await;
+    let (loaded, passes) = ("silt_cache_loaded_bytes_total", "silt_scan_warming_passes_total");
+    let loaded = eventually("six passes that load nothing", async || {
+        let (before, first) = (metric(loaded).await, metric(passes).await);
+        eventually("six more passes", async || (metric(passes).await >= first + 6.0).then_some(())).await;
+        (metric(loaded).await == before).then_some(before)
+    })
+    .await;
     assert!((6e6..12.6e6).contains(&loaded), "{loaded}");
     assert_is_warm(&cluster.client(0).await, &recent).await;
 }

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tokio_postgres::{Client, NoTls};
 
-use crate::harness::{Cluster, error_code, eventually, rows};
-use crate::scans::{counters, fill};
+use crate::harness::{Cluster, NO_LOST_WORKERS, error_code, eventually, rows};
+use crate::scans::{NO_TOP_UPS, counters, fill};
 
 const NODES: [&str; 3] = ["query-1", "query-2", "query-3"];
 /// Enough rows to be spread without being forced.
@@ -23,7 +23,11 @@ pub async fn spreading(cluster: &Cluster, nodes: usize) -> Client {
 }
 
 async fn with_table(rows_in_it: u32) -> Cluster {
-    let cluster = Cluster::with(&["--query-nodes=3", "--store=emulator", "--calm"]).await;
+    with_options_and_table(&[], rows_in_it).await
+}
+
+async fn with_options_and_table(options: &[&str], rows_in_it: u32) -> Cluster {
+    let cluster = Cluster::with(&[&["--query-nodes=3", "--store=emulator", "--calm"], options].concat()).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)").await;
     fill(&client, "t", 0..rows_in_it).await;
@@ -40,7 +44,7 @@ async fn wait_for_tasks(cluster: &Cluster, nodes: &[&str], running: bool) {
 
 #[tokio::test]
 async fn several_nodes_give_the_answers_and_errors_of_one() {
-    let cluster = with_table(3000).await;
+    let cluster = with_options_and_table(&[NO_LOST_WORKERS], 3000).await;
     let client = spreading(&cluster, 3).await;
     compare_with_one_node(&cluster, &client).await;
     rows(&client, "DROP TABLE d; SET silt.distribute = shuffle").await;
@@ -49,7 +53,7 @@ async fn several_nodes_give_the_answers_and_errors_of_one() {
 
 #[tokio::test]
 async fn a_big_table_is_spread_and_a_small_one_read_in_place() {
-    let cluster = with_table(BIG).await;
+    let cluster = with_options_and_table(&[NO_LOST_WORKERS, NO_TOP_UPS], BIG).await;
     let client = spreading(&cluster, 3).await;
     rows(&client, "SET silt.distribute = auto").await;
     compare_with_one_node(&cluster, &client).await;
@@ -71,7 +75,10 @@ async fn a_big_table_is_spread_and_a_small_one_read_in_place() {
     let mut fetches = Vec::new();
     for node in 0..3 {
         let recent = format!("SELECT sum(v) FROM t WHERE k >= {BIG}");
-        let [bytes] = counters(&cluster.client(node).await, &recent, ["delta_bytes"]).await;
+        let client = cluster.client(node).await;
+        // A hedge would rightly fetch the rows again.
+        rows(&client, "SET silt.hedge = never").await;
+        let [bytes] = counters(&client, &recent, ["delta_bytes"]).await;
         fetches.push(bytes.iter().filter(|&&bytes| bytes > 0.0).count());
     }
     assert_eq!(fetches, [1, 0, 0]);

@@ -21,9 +21,8 @@ use tokio::time::Instant;
 use super::health::{FleetHealth, QUIET, WorkerCondition};
 use super::next_check;
 
-const PROBE_TIMEOUT: Duration = Duration::from_millis(1250);
-/// A worker in a zone is given no longer than the log gives its leader, since they may have been lost together.
-const PROBE_TIMEOUT_IN_A_ZONE: Duration = Duration::from_secs(1);
+/// By default, a worker in a zone is given no longer than the log gives its leader, since they may have been lost together.
+const TIMEOUT_RATIO_IN_A_ZONE: f64 = 0.8;
 /// A probe's patience is spent in this many sleeps. If this node is itself paused, that ends only one of them, and the
 /// answer that was waiting for it is read before the next.
 const PATIENCE_STEPS: u32 = 3;
@@ -42,13 +41,15 @@ pub struct FailureDetector {
     rpc: Rpc,
     /// Probes are timed on the runtime that serves the network, where no scan delays them.
     network: Handle,
+    /// A worker that leaves a probe unanswered for this long is lost.
+    timeout: Duration,
     health: Arc<Mutex<FleetHealth>>,
 }
 
 impl FailureDetector {
-    pub fn new(rpc: Rpc, network: Handle, routes: &mut Routes) -> Self {
+    pub fn new(rpc: Rpc, network: Handle, timeout: Duration, routes: &mut Routes) -> Self {
         routes.on(&(), |(), Ping| async { Ok(()) });
-        Self { rpc, network, health: Arc::default() }
+        Self { rpc, network, timeout, health: Arc::default() }
     }
 
     pub fn health(&self) -> MutexGuard<'_, FleetHealth> {
@@ -87,7 +88,7 @@ impl FailureDetector {
             self.health().probe_overdue(&worker.name);
             std::future::pending().await
         };
-        let timeout = if worker.zone.is_some() { PROBE_TIMEOUT_IN_A_ZONE } else { PROBE_TIMEOUT };
+        let timeout = if worker.zone.is_some() { self.timeout.mul_f64(TIMEOUT_RATIO_IN_A_ZONE) } else { self.timeout };
         let answer = tokio::select! {
             biased;
             answer = self.rpc.call(&worker.rpc, &Ping, timeout) => answer,
