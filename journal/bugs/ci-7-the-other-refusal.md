@@ -7,6 +7,7 @@
 **Cause.** The test was wrong. A session looks at its role before each statement, and not only between messages. The node heard of the `REVOKE` just after `ROLLBACK TO` had brought the role back.
 
 **Fix.** The test waits until the node has heard, which another session's end shows, and expects `42501` as before. A new one has the news arrive between two statements, and expects `28000` with nothing done.
+Any edit of the catalog, such as new heat, also made the session look again, so it now does only if the roles have changed.
 The order in which the news comes only after the message is not forced: the statement's own snapshot brings it.
 
 **Cost.** None.

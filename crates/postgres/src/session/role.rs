@@ -4,7 +4,7 @@
 //! [the login](Login), against the statement's own snapshot. The session only follows its role's limits, and ends once its
 //! node hears that its role is gone.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use silt_core::access::{Access, Login, RoleId, SqlRole, denied};
@@ -25,6 +25,8 @@ pub(super) struct LoginWatch {
     attributes: Arc<SqlRole>,
     /// The roles as they were last heard of, once the session has run a statement.
     access: Option<Arc<Access>>,
+    /// The roles that the login was last checked against.
+    checked: Weak<Access>,
     catalog: watch::Receiver<Arc<Catalog>>,
 }
 
@@ -32,7 +34,7 @@ impl LoginWatch {
     pub fn new(AcceptedLogin { login, attributes }: AcceptedLogin, mut catalog: watch::Receiver<Arc<Catalog>>) -> Self {
         // The role may have changed while its client was proving its password.
         catalog.mark_changed();
-        Self { login, attributes, access: None, catalog }
+        Self { login, attributes, access: None, checked: Weak::new(), catalog }
     }
 
     /// Fails if the session must end. Unless the catalog has changed, it costs one atomic load.
@@ -41,9 +43,14 @@ impl LoginWatch {
             return Ok(());
         }
         let access = Arc::clone(&self.catalog.borrow_and_update().access);
+        // Other edits, such as folds, come at any time, and must not decide how a statement is refused.
+        if std::ptr::eq(self.checked.as_ptr(), &*access) {
+            return Ok(());
+        }
         let ended = |why: Error| Error::invalid(SqlState::INVALID_AUTHORIZATION, why);
         access.check_login(self.login, current_role).map_err(ended)?;
         self.attributes = Arc::clone(&access.roles[&self.login.role]);
+        self.checked = Arc::downgrade(&access);
         self.access = Some(access);
         Ok(())
     }

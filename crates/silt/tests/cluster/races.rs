@@ -1,9 +1,11 @@
 //! Writers that race each other on several nodes, while folds move their rows from under them.
 
+use std::time::{Duration, Instant};
+
 use futures::future::join_all;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::harness::{Cluster, rows, rows_with_retry, try_rows};
+use crate::harness::{Cluster, eventually, rows, rows_with_retry, try_rows};
 use crate::writes::SMALL_BUFFERS;
 
 /// The log's state machine remembers the keys of only a few writes.
@@ -215,17 +217,19 @@ async fn outlast_the_ledger(settings: &[&str]) -> Cluster {
 #[tokio::test]
 async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
     let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL, NO_KEY_HISTORY, SHORT_HOLDS]].concat()).await;
-    update_all_under_staged_writes(&cluster, &client).await;
-    assert!(cluster.metric("query-1", "silt_txn_log_searches_total").await > 0.0);
+    // An update that the others have not overtaken, as when they are slow to begin, has nothing to search for.
+    let has_searched = async || cluster.metric("query-1", "silt_txn_log_searches_total").await > 0.0;
+    update_all_under_staged_writes(&cluster, &client, has_searched).await;
 }
 
 #[tokio::test]
 async fn a_large_update_finishes_under_staged_writes_with_the_default_history_of_keys() {
     let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL, SHORT_HOLDS]].concat()).await;
-    update_all_under_staged_writes(&cluster, &client).await;
+    update_all_under_staged_writes(&cluster, &client, async || true).await;
 }
 
-async fn update_all_under_staged_writes(cluster: &Cluster, client: &Client) {
+/// Updates all the rows until one such statement `has_raced`. Every one must succeed, and lose no increment.
+async fn update_all_under_staged_writes(cluster: &Cluster, client: &Client, has_raced: impl AsyncFn() -> bool) {
     rows(client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, pad TEXT)").await;
     rows(client, "INSERT INTO t SELECT i, 0 FROM generate_series(1, 40000) AS g(i)").await;
     let large_is_done = std::cell::Cell::new(false);
@@ -233,7 +237,11 @@ async fn update_all_under_staged_writes(cluster: &Cluster, client: &Client) {
         let mut total = 0;
         while !large_is_done.get() {
             if writer == 0 {
-                total += count(client, "UPDATE t SET n = n + 1").await;
+                eventually("an update that has raced", async || {
+                    total += count(client, "UPDATE t SET n = n + 1").await;
+                    has_raced().await.then_some(())
+                })
+                .await;
                 large_is_done.set(true);
             } else {
                 let own = format!("id BETWEEN {writer}00 AND {writer}49");
@@ -265,13 +273,29 @@ async fn an_update_follows_rows_whose_keys_change() {
     assert_eq!(rows(&client, "SELECT tag, n FROM t ORDER BY id").await, ["0|100", "1|100", "2|100"]);
 }
 
+/// A true condition that takes at least so long for all the rows of `t`, at the speed that the machine has now.
+async fn slow_condition(client: &Client, least: Duration) -> String {
+    let mut repeats = 16;
+    loop {
+        let (condition, began) = (format!("md5(repeat(id::text, {repeats})) <> ''"), Instant::now());
+        rows(client, &format!("SELECT count(*) FROM t WHERE {condition}")).await;
+        if began.elapsed() >= least {
+            return condition;
+        }
+        repeats += repeats / 2;
+    }
+}
+
 /// Each of these has to start over when it loses, and takes far longer than a lease or the patience of a transaction.
 #[tokio::test]
 async fn a_lone_statement_that_starts_over_still_never_fails() {
-    let options = ["--set=log.lock_lease=100ms", "--set=txn.retry_timeout=1ms", "--set=log.request_timeout=2s"];
+    // A busy machine can delay the renewals of a much shorter lease in every round, and the holder is then rightly taken for dead.
+    let options = ["--set=log.lock_lease=1s,txn.retry_timeout=1ms,log.request_timeout=2s,engine.threads=2"];
     let (cluster, client) = start(&options).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT)").await;
     rows(&client, "INSERT INTO t SELECT i, 0, 0 FROM generate_series(1, 300000) AS g(i)").await;
+    let slow = slow_condition(&client, Duration::from_secs(2)).await;
+    let shift = format!("UPDATE t SET id = id + 1, m = m + 1 WHERE {slow}");
     let alter = async |client: &Client| {
         rows_with_retry(client, "ALTER TABLE t ADD COLUMN passing INT").await;
         rows_with_retry(client, "ALTER TABLE t DROP COLUMN passing").await;
@@ -281,7 +305,7 @@ async fn a_lone_statement_that_starts_over_still_never_fails() {
         let mut total = 0;
         while !move_is_done.get() {
             if writer == 0 {
-                assert_eq!(count(client, "UPDATE t SET id = id + 1, m = m + 1").await, 300_000);
+                assert_eq!(count(client, &shift).await, 300_000);
                 move_is_done.set(true);
             } else {
                 total += count(client, &format!("UPDATE t SET n = n + 1 WHERE id = {writer}000")).await;
@@ -306,7 +330,7 @@ async fn a_lone_update_keeps_its_snapshot_though_others_fill_the_delta() {
     let meanwhile = async {
         for _ in 0..50 {
             rows(&other, "INSERT INTO t VALUES (2, 0)").await;
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
         cluster.faults("{}").await;
     };
