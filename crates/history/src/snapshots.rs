@@ -12,6 +12,8 @@ use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_WAIT: Duration = Duration::from_secs(300);
+/// How long a snapshot that was interrupted too late waits for the bucket to name its checkpoint.
+const MAX_WAIT_FOR_MARK: Duration = Duration::from_secs(3);
 
 /// The commands that keep a snapshot only while they run.
 #[derive(Clone, Copy)]
@@ -67,11 +69,34 @@ impl Drop for HeldSnapshot {
     }
 }
 
-/// Makes a snapshot that stays. If this is given up, the name goes only if it has no checkpoint yet, since from then on another session
-/// may have been told that it exists.
-pub async fn create(log: &LogClient, name: &str, lifetime: Option<Duration>) -> Result<KeptCheckpoint> {
-    let mut held = HeldSnapshot::ask(log, name, lifetime, HistoryCommand::Withdraw { name: name.to_owned() }).await?;
-    until_restorable(log, name).await.inspect(|_| held.on_drop = None)
+/// Makes a snapshot that stays. Any error but `OutcomeUnknown` means that there is none.
+///
+/// If it is `interrupted` or fails, the name goes only if it has no checkpoint yet, since from then on another session may have been
+/// told that it exists.
+pub async fn create(
+    log: &LogClient,
+    name: &str,
+    lifetime: Option<Duration>,
+    interrupted: impl Future<Output = Error>,
+) -> Result<KeptCheckpoint> {
+    let withdrawal = HistoryCommand::Withdraw { name: name.to_owned() };
+    let mut held = HeldSnapshot::ask(log, name, lifetime, withdrawal.clone()).await?;
+    let outcome = tokio::select! {
+        biased;
+        kept = until_restorable(log, name) => kept,
+        error = interrupted => Err(error),
+    };
+    held.on_drop = None;
+    let Err(error) = outcome else { return outcome };
+    let doubt = match log.propose(Maintenance::History(withdrawal)).await.map_err(|it| it.sql_state()) {
+        Ok(_) | Err(SqlState::UNDEFINED_OBJECT) => return Err(error),
+        Err(SqlState::OUT_OF_SEQUENCE) => match timeout(MAX_WAIT_FOR_MARK, until_restorable(log, name)).await {
+            Ok(Ok(kept)) => return Ok(kept),
+            _ => "has been taken, but a restore from the bucket may not know of it yet",
+        },
+        Err(_) => "may yet be taken, since the log could not be told to give it up",
+    };
+    Err(Error::outcome_unknown(format!("snapshot \"{name}\" {doubt}: {}", error.message)))
 }
 
 /// Waits until a restore from the bucket would know of this snapshot.

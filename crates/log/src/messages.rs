@@ -190,7 +190,7 @@ pub(crate) struct Propose {
     /// Whether an earlier copy may be in the log, or on its way there. Only the state machine can tell, so admission
     /// control must let this copy through.
     pub in_doubt: bool,
-    /// A commit is logged only in this term, and before this time. Without a deadline, it only learns the time.
+    /// A commit or a command of maintenance is logged only in this term, and before this time. Without a deadline, it only learns the time.
     pub deadline: Option<Tenure>,
 }
 
@@ -215,10 +215,12 @@ pub(crate) enum Proposed {
     Blocked(Vec<TableId>),
     /// The proposal was not logged, but the leader is healthy, so the sender should try again.
     Later,
-    /// This copy of a commit was not logged, because of its deadline. The leader tells its time.
+    /// This copy was not logged, because of its deadline. The leader tells its time.
     Late(Tenure),
     /// A group commit was not logged. This says of each of its transactions whether it must wait for a lock.
     Locked(Vec<bool>),
+    /// A staging was not begun, because its transaction is a resend. Its commit will be acknowledged without it.
+    Resent,
 }
 
 /// Locks the keys or the tables of these read sets. The reply is `None` if others are still ahead in the lock queue.

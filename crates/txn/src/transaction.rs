@@ -4,7 +4,6 @@
 //! dropped or rolled back to a savepoint.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use datafusion::arrow::array::RecordBatch;
 use silt_core::access::{Login, RoleId, stored_source_name};
@@ -15,6 +14,7 @@ use silt_scan::reader::ReadSnapshot;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
 use crate::counters::CurrentValues;
+use crate::in_flight::InFlight;
 use crate::pipeline::{Arrival, Upcoming};
 use crate::resources::Resources;
 use crate::table_writer::{TableWriter, WriteMode};
@@ -27,18 +27,11 @@ pub struct Transaction {
     source: Option<SourcePosition>,
     error_if_resent: Option<Error>,
     commit_delay: CommitDelay,
-    commit_in_flight: Arc<AtomicBool>,
 }
 
 impl Transaction {
     pub fn new(resources: Arc<Resources>, role: RoleId, commit_delay: CommitDelay) -> Self {
-        Self {
-            workspace: Workspace::new(resources, role),
-            source: None,
-            error_if_resent: None,
-            commit_delay,
-            commit_in_flight: Arc::default(),
-        }
+        Self { workspace: Workspace::new(resources, role), source: None, error_if_resent: None, commit_delay }
     }
 
     /// Makes it note the values that it takes from sequences in those of its session.
@@ -165,9 +158,9 @@ impl Transaction {
         self.workspace.roll_back_to(savepoint);
     }
 
-    /// True while a commit may succeed. Whoever interrupts it then must not report that nothing was written.
-    pub fn commit_in_flight(&self) -> Arc<AtomicBool> {
-        self.commit_in_flight.clone()
+    /// Whoever may interrupt its commit, or its last statement, must go by this.
+    pub fn in_flight(&self) -> InFlight {
+        self.workspace.in_flight.clone()
     }
 
     pub async fn commit(self) -> Result<()> {
@@ -186,7 +179,7 @@ impl Transaction {
     pub fn begin_commit(mut self) -> (Workspace, OptimisticCommit) {
         // The commit compares what was read with what is there now.
         self.workspace.stop_repeating_reads();
-        let mut commit = OptimisticCommit::new(&self.workspace, self.source, self.commit_delay, self.commit_in_flight);
+        let mut commit = OptimisticCommit::new(&self.workspace, self.source, self.commit_delay);
         commit.error_if_resent = self.error_if_resent;
         (self.workspace, commit)
     }

@@ -58,7 +58,8 @@ async fn take_or_drop(client: &mut Client) -> Result<()> {
     if names.len() >= 3 {
         return unname(&client.node, names.keys().choose(&mut client.random).unwrap()).await;
     }
-    let kept = snapshots::create(&client.node.log, &client.random.random::<u64>().to_string(), None).await?;
+    let name = client.random.random::<u64>().to_string();
+    let kept = snapshots::create(&client.node.log, &name, None, std::future::pending()).await?;
     assert!(kept.checkpoint.lsn >= before.lsn, "a snapshot lacks what was acknowledged before it");
     client.workload.oracle.lock().note("snapshots taken", kept.checkpoint.lsn);
     Ok(())

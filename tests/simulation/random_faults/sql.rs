@@ -11,7 +11,6 @@ use std::ops::Range;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
@@ -240,12 +239,12 @@ impl Client {
 
     /// Runs the statement that writes the receipt, commits, and tells the oracle what the client may conclude.
     async fn commit(&mut self, transaction: Transaction, number: usize, sql: &str) -> Result<()> {
-        let (in_flight, settings) = (transaction.commit_in_flight(), Arc::default());
+        let (in_flight, settings) = (transaction.in_flight(), Arc::default());
         let done = match timeout(self.patience(), self.sql_writer.execute_and_commit(transaction, sql, &[], &settings))
             .await
         {
             Ok(done) => done,
-            Err(_) if in_flight.load(Ordering::Acquire) => Err(Error::outcome_unknown(self.cancelled())),
+            Err(_) if in_flight.may_have_written() => Err(Error::outcome_unknown(self.cancelled())),
             Err(_) => Err(self.cancelled()),
         };
         match &done {

@@ -1,4 +1,4 @@
-//! Deadlines by the leader's own clock, so that a commit cannot enter the log after its sender has given up on it.
+//! Deadlines by the leader's own clock, so that a commit or a command cannot enter the log after its sender has given up on it.
 //!
 //! A proposal can lie in a socket for minutes. If it were then logged, it would undo what its client had written since being
 //! told `40003`. So each attempt has a deadline, and that error is held back until the last deadline has passed.

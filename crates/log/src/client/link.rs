@@ -40,6 +40,8 @@ pub(super) enum Delivery {
     Blocked(Vec<TableId>),
     /// As [`Proposed::Locked`].
     Locked(Vec<bool>),
+    /// As [`Proposed::Resent`].
+    Resent,
 }
 
 pub(super) struct LeaderLink {
@@ -156,7 +158,7 @@ impl LeaderLink {
     }
 
     /// Gets a command into the log at most once. If a reply is lost the proposal is in doubt, and from then on only a
-    /// decision of the state machine, or `OutcomeUnknown`, may be returned. By then, a commit is either in some node's log or will
+    /// decision of the state machine, or `OutcomeUnknown`, may be returned. By then, the command is either in some node's log or will
     /// [never be](super::leader_clock).
     pub async fn propose(&self, command: Command, body: bytes::Bytes, options: AdmissionOptions) -> Result<Delivery> {
         let id = u128::from(self.host.random.next_u64()) << 64 | u128::from(self.host.random.next_u64());
@@ -180,6 +182,7 @@ impl LeaderLink {
                     Error::retry("this node has fallen behind the log")
                 }
                 Ok(Proposed::Decided(reply)) => return Ok(Delivery::Decided(reply)),
+                Ok(Proposed::Resent) => return Ok(Delivery::Resent),
                 Ok(Proposed::Blocked(tables)) if !request.in_doubt => return Ok(Delivery::Blocked(tables)),
                 Ok(Proposed::Locked(locked)) if !request.in_doubt => return Ok(Delivery::Locked(locked)),
                 Ok(Proposed::Blocked(_) | Proposed::Locked(_) | Proposed::Later) => {
@@ -192,10 +195,11 @@ impl LeaderLink {
                     if request.deadline.is_none() {
                         continue;
                     }
-                    Error::retry("the commit took too long to reach the log")
+                    Error::retry("the request took too long to reach the log")
                 }
                 Err(CallError::Lost(why)) => {
-                    if matches!(header.command, Command::Commit(_)) {
+                    // A piece that comes late belongs to no commit.
+                    if !matches!(header.command, Command::Stage(_)) {
                         lost_copies_expire = expires;
                     }
                     Error::outcome_unknown(why)

@@ -51,7 +51,7 @@ pub(super) struct Stagings {
 
 impl LogClient {
     /// Makes a stager for a transaction that will stage about `total_bytes` in all. If `source` shows the transaction
-    /// to be a resend, it is never refused for want of room.
+    /// to be a resend, nothing is staged, and so it is never refused for want of room.
     pub fn stager(&self, total_bytes: u64, source: Option<SourcePosition>) -> Stager {
         Stager {
             client: self.clone(),
@@ -128,11 +128,8 @@ impl Stager {
                     return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "a row is larger than 256 MiB"));
                 }
                 let body = link.compress(builder).await;
-                packed
-                    .send((StagingPiece { staging, number, first, total_bytes, batches: batch_headers }, body))
-                    .await
-                    .ok();
-                if batches.as_mut().peek().await.is_none() {
+                let piece = StagingPiece { staging, number, first, total_bytes, batches: batch_headers };
+                if packed.send((piece, body)).await.is_err() || batches.as_mut().peek().await.is_none() {
                     break;
                 }
             }
@@ -148,14 +145,19 @@ impl Stager {
                 };
                 match link.propose(Command::Stage(piece), body, options).await? {
                     Delivery::Decided(Reply::Stage(result)) => result?,
+                    Delivery::Resent => {
+                        to_send.close();
+                        // A resend's commit never looks at its stagings. Any other commit must not find a part of one.
+                        return Ok(StagingId(link.host.random.next_u64()));
+                    }
                     other => return Err(unexpected(&other)),
                 }
                 note_progress();
             }
-            Ok(())
+            Ok(staging)
         };
         match futures::future::try_join(send, pack).await {
-            Ok(_) => Ok(staging),
+            Ok((staging, ())) => Ok(staging),
             // Whether or not the piece landed, nothing has been committed.
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => Err(Error::retry(error)),
             Err(error) => Err(error),

@@ -55,7 +55,7 @@ use silt_history::PastCatalogs;
 use silt_host::stall::StallWatch;
 use silt_query::Engine;
 use silt_statements::SqlWriter;
-use silt_txn::{CurrentValues, TransactionManager};
+use silt_txn::{CurrentValues, InFlight, TransactionManager};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -112,6 +112,8 @@ struct Session {
     is_skipping: bool,
     /// Whether the present statement has committed its block, and has more to do. It can then no longer report an error.
     has_committed: bool,
+    /// That of the present statement, until its client has been given all of its answer.
+    in_flight: Option<InFlight>,
     /// Whether the present statement has ended a block that is known to be a resend, and so has changed nothing.
     has_ended_resend: bool,
     /// Whether the last reply was `ReadyForQuery`, outside any block. The session can then end with nothing half done.
@@ -198,6 +200,7 @@ impl Session {
             portals_opened: 0,
             is_skipping: false,
             has_committed: false,
+            in_flight: None,
             has_ended_resend: false,
             is_idle: true,
             has_rows_to_send: false,
@@ -208,15 +211,28 @@ impl Session {
         }
     }
 
-    /// As in PostgreSQL, a session can be terminated in the middle of its commit. Its client then has a broken connection.
+    /// As in PostgreSQL, a session can be terminated in the middle of its commit. Its client then has a broken connection and no
+    /// error: `57P01` would say that nothing was written, and `40003` that nothing will be later.
     async fn serve_unless_terminated(&mut self) -> Result<()> {
-        let terminated =
-            || Error::invalid(SqlState::SHUTTING_DOWN, "terminating connection due to administrator command");
+        const TERMINATED: &str = "terminating connection due to administrator command";
         let termination = self.activity.termination();
         let ending = tokio::select! {
             biased;
-            () = termination.cancelled() => Err(terminated()),
-            ending = self.serve() => ending,
+            () = termination.cancelled() => None,
+            ending = self.serve() => Some(ending),
+        };
+        let ending = match ending {
+            Some(ending) => ending,
+            None if self.in_flight.as_ref().is_some_and(InFlight::may_have_written) => {
+                let error = Error::outcome_unknown(format!("{TERMINATED}; its statement may have taken effect"));
+                self.activity.end_commit(Some(&error));
+                if self.activity.is_running() {
+                    self.activity.fail(&error);
+                }
+                self.client.replies.warning(SqlState::WARNING, &error.message);
+                return Ok(());
+            }
+            None => Err(Error::invalid(SqlState::SHUTTING_DOWN, TERMINATED)),
         };
         if let Err(error) = &ending
             && self.activity.is_running()
@@ -344,6 +360,7 @@ impl Session {
     }
 
     fn ready(&mut self) {
+        self.in_flight = None;
         self.drop_spent_statement();
         if !Arc::ptr_eq(&self.variables, &self.reported_variables) {
             self.variables.report(Some(&self.reported_variables), &mut self.client.replies);

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, ForeignKeys, Result};
 use silt_sql::Parameter;
+use silt_txn::InFlight;
 
 use super::Session;
 use super::block::BlockState;
@@ -147,14 +149,14 @@ impl Session {
             Statement::AlterSystem { folding, expiry, foreign_keys } => {
                 self.refuse_in_block("ALTER SYSTEM")?;
                 let role = self.confirmed_role().await?;
-                if let Some(is_on) = *folding {
-                    Box::pin(self.server.transactions.set_folding(role, is_on)).await?;
-                }
-                if let Some(is_on) = *expiry {
-                    Box::pin(self.server.transactions.set_expiry(role, is_on)).await?;
-                }
-                if let Some(choice) = *foreign_keys {
-                    Box::pin(self.server.transactions.set_foreign_keys(role, choice)).await?;
+                let (in_flight, transactions) = (self.follow(InFlight::default()), &self.server.transactions);
+                let changes = [
+                    folding.map(|is_on| transactions.set_folding(role, is_on).boxed()),
+                    expiry.map(|is_on| transactions.set_expiry(role, is_on).boxed()),
+                    foreign_keys.map(|choice| transactions.set_foreign_keys(role, choice).boxed()),
+                ];
+                for change in changes.into_iter().flatten() {
+                    in_flight.take_effect(change).await.map_err(|error| in_flight.truthful(error))?;
                 }
                 self.warn_of_lasting_effect("ALTER SYSTEM", position.is_last);
                 "ALTER SYSTEM"

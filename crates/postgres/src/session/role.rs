@@ -82,6 +82,7 @@ impl Session {
     /// Starts a statement's clock.
     pub(super) fn begin_statement(&mut self) {
         self.has_ended_resend = false;
+        self.in_flight = None;
         self.client.begin_statement(self.statement_timeout());
     }
 

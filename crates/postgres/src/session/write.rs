@@ -6,7 +6,6 @@
 //! An error tells the client that nothing was written. So all that can refuse a statement comes before its commit, and
 //! after that it either succeeds or ends the session.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -14,7 +13,7 @@ use silt_core::Result;
 use silt_log::SourcePosition;
 use silt_sql::Parameter;
 use silt_statements::{Done, Returned};
-use silt_txn::Transaction;
+use silt_txn::{InFlight, Transaction};
 use tokio::time::timeout;
 
 use super::block::BlockState;
@@ -114,7 +113,7 @@ impl Session {
             self.number(&mut writes, source);
         }
         let settings = self.statement_settings();
-        let is_committing = writes.commit_in_flight();
+        let in_flight = self.follow(writes.in_flight());
         let mut work = match parameters {
             Some((parameters, expected)) => {
                 let (zone, budgets) = (&settings.time_zone, self.client.budgets.clone());
@@ -133,12 +132,16 @@ impl Session {
         let mut done = self.client.watch(until_finished).await;
         // The statement may have been cancelled, or have timed out, while the log was deciding on its commit. Reporting
         // that would claim that nothing was written, so wait for the decision instead.
-        while !is_finished && is_committing.load(Ordering::Relaxed) {
+        if !is_finished && let Err(error) = &done {
+            in_flight.interrupt(error.clone());
+        }
+        while !is_finished && in_flight.is_set() {
             if let Ok(decided) = timeout(COMMIT_POLL_INTERVAL, work.as_mut()).await {
                 done = decided;
                 is_finished = true;
             }
         }
+        let done = done.map_err(|error| in_flight.truthful(error));
         self.activity.end_commit(done.as_ref().err());
         if done.is_ok() {
             self.block.forget_source();
@@ -146,6 +149,11 @@ impl Session {
             self.client.stop_interrupting();
         }
         done
+    }
+
+    /// Call this before a statement can take effect, so that a termination is not reported as a refusal.
+    pub(super) fn follow(&mut self, in_flight: InFlight) -> InFlight {
+        self.in_flight.insert(in_flight).clone()
     }
 
     fn number(&self, writes: &mut Transaction, source: SourcePosition) {
@@ -203,7 +211,10 @@ impl Session {
         self.refuse_if_renumbered().await?;
         let Some(source) = source else {
             return match self.block.writes.take() {
-                Some(writes) => writes.commit().await,
+                Some(writes) => {
+                    self.follow(writes.in_flight());
+                    writes.commit().await
+                }
                 None => Ok(()),
             };
         };
@@ -211,6 +222,7 @@ impl Session {
         let mut writes = self.take_writes()?;
         self.note_resent_ddl(writes.role(), &source, None).await?;
         self.number(&mut writes, source);
+        self.follow(writes.in_flight());
         match writes.commit().await {
             Ok(()) => Ok(()),
             // The first sending may have committed while this one was repairing a conflict.

@@ -155,7 +155,7 @@ async fn commit_alone(workspace: &mut Workspace, ddls: Vec<Ddl>) -> Result<()> {
     for ddl in ddls {
         own.workspace().push_ddl(ddl).await?;
     }
-    own.commit().await
+    workspace.in_flight.take_effect(own.commit()).await
 }
 
 fn alter_table(transaction: &mut Transaction, ddl: Ddl) -> BoxFuture<'_, Result<bool>> {

@@ -109,14 +109,16 @@ pub(super) async fn perform(
         return Err(Error::invalid(SqlState::ACTIVE_TRANSACTION, message).with_hint("Send it by itself."));
     }
     let (catalog, log) = (workspace.fresh_catalog().await?, workspace.resources().engine.log().clone());
-    let propose = async |command| log.propose(Maintenance::History(command)).await.map(drop);
+    let in_flight = workspace.in_flight.clone();
+    let propose = async |command| in_flight.take_effect(log.propose(Maintenance::History(command))).await.map(drop);
     let (outcome, harmless) = match request {
         SnapshotRequest::Vacuum(names) => return vacuum(workspace, &catalog, &names, bindings).await,
         _ if !catalog.access.is_superuser(workspace.role()) => {
             return Err(denied(format!("permission denied for {verb}: this needs SUPERUSER")));
         }
         SnapshotRequest::Create { if_not_exists, name, lifetime } => {
-            let outcome = snapshots::create(&log, &name, lifetime).await.map(drop);
+            let creating = snapshots::create(&log, &name, lifetime, in_flight.interrupted());
+            let outcome = in_flight.take_effect(creating).await.map(drop);
             if if_not_exists && outcome.as_ref().is_err_and(|error| error.sql_state() == SqlState::DUPLICATE_OBJECT) {
                 snapshots::until_restorable(&log, &name).await?;
             }

@@ -18,8 +18,6 @@ mod stale_rows;
 mod temporary;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
@@ -55,22 +53,15 @@ pub struct OptimisticCommit {
     pub error_if_resent: Option<Error>,
     /// Used only if the commit has no read set, and so can meet no conflict.
     commit_delay: CommitDelay,
-    /// True while the log may be committing the transaction.
-    in_flight: Arc<AtomicBool>,
     retry: RetryPolicy,
     /// It is kept while a lone statement starts over.
     lock: Option<TableLock>,
 }
 
 impl OptimisticCommit {
-    pub fn new(
-        workspace: &Workspace,
-        source: Option<SourcePosition>,
-        commit_delay: CommitDelay,
-        in_flight: Arc<AtomicBool>,
-    ) -> Self {
+    pub fn new(workspace: &Workspace, source: Option<SourcePosition>, commit_delay: CommitDelay) -> Self {
         let retry = RetryPolicy::new(&workspace.resources().settings, workspace.is_lone());
-        Self { source, error_if_resent: None, commit_delay, in_flight, retry, lock: None }
+        Self { source, error_if_resent: None, commit_delay, retry, lock: None }
     }
 
     /// Proposes the write set, and repairs it after each conflict, until it commits or cannot be repaired.
@@ -141,7 +132,7 @@ impl OptimisticCommit {
                 workspace.note_commit();
             }
             let is_done = matches!(outcome, Some(Outcome::Committed(_) | Outcome::Resent));
-            self.in_flight.store(is_done, Ordering::Release);
+            workspace.in_flight.set(is_done);
             if workspace.assumed().is_some() && !is_done {
                 metrics::counter!("silt_txn_outdated_catalogs_total").increment(1);
                 return Ok(CommitEnding::StartOver);
@@ -245,7 +236,7 @@ impl OptimisticCommit {
             commit_delay,
             growth,
         };
-        self.in_flight.store(true, Ordering::Release);
+        workspace.in_flight.set(true);
         workspace.resources().engine.log().commit(request).await
     }
 }

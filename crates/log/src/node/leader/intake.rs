@@ -8,10 +8,12 @@
 //! 4. [`lock_queue`](super::lock_queue) makes it wait while one of its keys or tables is locked.
 //!
 //! The command that begins a checkpoint waits for the open stagings to end, and keeps new ones out meanwhile. Other
-//! maintenance never waits. Nor does a proposal that is in doubt, because an earlier copy of it may have committed. No
+//! maintenance never waits. Nor does a commit that is in doubt, because an earlier copy of it may have committed. No
 //! wait is longer than the admission delay: after that, the sender is told to try again.
 //!
-//! A commit that is past its deadline never enters the log, since its sender may have reported it as in doubt.
+//! A commit or a command that is past its deadline never enters the log, since its sender may have reported it as in doubt.
+//!
+//! A resend is acknowledged without an entry, and none of its rows are staged. So it needs no room, and takes none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,7 +35,7 @@ use super::pacing::PacedBatch;
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{Command, Commit, Proposal, Reply, StagingPiece};
 use crate::state_machine::Tenure;
-use crate::{Ddl, LoadCommand, LockId, LockScope, Maintenance, NamingDdl, Op, Outcome};
+use crate::{CommitDelay, Ddl, LoadCommand, LockId, LockScope, Maintenance, NamingDdl, Op, Outcome};
 
 const RECHECK: Duration = Duration::from_millis(10);
 /// How long the leader remembers that a checkpoint or a write was waiting. It is long enough for the sender to try
@@ -93,8 +95,14 @@ impl LeaderContext {
     pub(super) async fn propose(&self, Propose { proposal, options, in_doubt, deadline }: Propose) -> Result<Proposed> {
         let command = proposal.header()?.command;
         let _held = self.leadership.intake.held_bytes.reserve(proposal.size_bytes());
+        // This is checked before a table lock is given up, and again after all waits.
+        if !matches!(command, Command::Stage(_))
+            && let Some(late) = self.late(deadline)
+        {
+            return Ok(late);
+        }
         match command {
-            Command::Maintain(Maintenance::BeginCheckpoint) => self.begin_checkpoint(proposal).await,
+            Command::Maintain(Maintenance::BeginCheckpoint) => self.begin_checkpoint(proposal, deadline).await,
             Command::Maintain(command) => {
                 if let Maintenance::Load(LoadCommand::Announce { load, files }) = &command
                     && !in_doubt
@@ -104,7 +112,7 @@ impl LeaderContext {
                     check_file_list(BudgetUse { used, limit: self.node.settings.file_list_bytes })?;
                 }
                 self.note(&command);
-                self.append(proposal).await.map(Proposed::Decided)
+                self.append_in_time(proposal, CommitDelay::Off, deadline).await
             }
             _ if self.leadership.intake.held_bytes.used_bytes()
                 > self.node.settings.intake_bytes.max(proposal.size_bytes()) =>
@@ -112,8 +120,28 @@ impl LeaderContext {
                 Ok(Proposed::Later)
             }
             Command::Commit(commits) => self.commit(proposal, &commits, options, in_doubt, deadline).await,
-            Command::Stage(piece) => self.stage(proposal, &piece, options, in_doubt).await,
+            Command::Stage(piece) => self.stage(proposal, &piece, options).await,
         }
+    }
+
+    fn late(&self, deadline: Option<Tenure>) -> Option<Proposed> {
+        let now = self.leadership.tenure();
+        let is_in_time = deadline.is_some_and(|by| now.term == by.term && now.elapsed_ms < by.elapsed_ms);
+        (!is_in_time).then_some(Proposed::Late(now))
+    }
+
+    async fn append_in_time(
+        &self,
+        proposal: Proposal,
+        delay: CommitDelay,
+        deadline: Option<Tenure>,
+    ) -> Result<Proposed> {
+        // It is added before the check, so that whoever asks after its deadline finds it.
+        let undecided = deadline.map(|deadline| self.leadership.undecided.add(deadline));
+        if let Some(late) = self.late(deadline) {
+            return Ok(late);
+        }
+        self.append_with(proposal, delay, undecided).await.map(Proposed::Decided)
     }
 
     async fn commit(
@@ -124,15 +152,6 @@ impl LeaderContext {
         in_doubt: bool,
         deadline: Option<Tenure>,
     ) -> Result<Proposed> {
-        let late = || {
-            let now = self.leadership.tenure();
-            let is_in_time = deadline.is_some_and(|by| now.term == by.term && now.elapsed_ms < by.elapsed_ms);
-            (!is_in_time).then_some(Proposed::Late(now))
-        };
-        // This is checked before the table lock is given up, and again after all waits.
-        if let Some(late) = late() {
-            return Ok(late);
-        }
         // The transaction's table lock is released when this commit ends, whatever its outcome.
         let lock = options.lock.and_then(|lock| self.leadership.intake.release(lock));
         let mut tables: Vec<_> =
@@ -150,10 +169,10 @@ impl LeaderContext {
             };
             (commits.iter().all(resent), written == 0 || tables.len() > written)
         };
-        if all_resent && !in_doubt && !has_room {
+        if all_resent && !in_doubt {
             return Ok(Proposed::Decided(Reply::Commit(vec![Ok(Outcome::Resent); commits.len()])));
         }
-        if tables.is_empty() && !all_resent && !in_doubt {
+        if tables.is_empty() && !in_doubt {
             let only_drops = commits.iter().all(only_drops);
             let has_room = || self.pressure().has_room_without_rows(only_drops);
             if options.grouped && !has_room() {
@@ -208,12 +227,7 @@ impl LeaderContext {
                 return Ok(Proposed::Later);
             }
         }
-        // It is added before the check, so that whoever asks after its deadline finds it.
-        let undecided = deadline.map(|deadline| self.leadership.undecided.add(deadline));
-        if let Some(late) = late() {
-            return Ok(late);
-        }
-        self.append_with(proposal, options.commit_delay, undecided).await.map(Proposed::Decided)
+        self.append_in_time(proposal, options.commit_delay, deadline).await
     }
 
     fn paced_batches<'a>(&self, commits: &'a [Commit]) -> Vec<PacedBatch<'a>> {
@@ -251,17 +265,17 @@ impl LeaderContext {
         if are_decided { Ok(()) } else { Err(Error::retry("the log has yet to decide an earlier commit")) }
     }
 
-    async fn stage(
-        &self,
-        proposal: Proposal,
-        piece: &StagingPiece,
-        options: AdmissionOptions,
-        in_doubt: bool,
-    ) -> Result<Proposed> {
-        if piece.number > 0 || piece.staging != piece.first || in_doubt {
+    async fn stage(&self, proposal: Proposal, piece: &StagingPiece, options: AdmissionOptions) -> Result<Proposed> {
+        let (is_open, is_resend) = {
+            let applied = self.node.applier.applied();
+            let state = applied.state();
+            (state.stagings().contains_key(&piece.staging), options.source.is_some_and(|it| state.is_resend(&it)))
+        };
+        if is_resend {
+            return Ok(Proposed::Resent);
+        } else if is_open || piece.number > 0 || piece.staging != piece.first {
             return self.append(proposal).await.map(Proposed::Decided);
         }
-        let resent = options.source.is_some_and(|source| self.node.applier.applied().state().is_resend(&source));
         let tables: Vec<_> = piece.batches.iter().map(|batch| batch.table).collect();
         let checkpoint_wanted =
             || options.lock.is_none() && Instant::now() < *self.leadership.intake.checkpoint_wanted_until.lock();
@@ -272,18 +286,18 @@ impl LeaderContext {
         let total_bytes = piece.total_bytes;
         // A transaction that needs staging is heavy, whatever its table.
         let has_credit = || self.leadership.flow.lock().try_spend(total_bytes, WriteWeight::Heavy, &self.node.settings);
-        if !resent && options.lock.is_none() && !self.wait_for_throttle(has_credit).await {
+        if options.lock.is_none() && !self.wait_for_throttle(has_credit).await {
             return Ok(Proposed::Later);
         }
         let mut cost = WriteCost::extrapolated(WriteCost::of(&piece.batches), total_bytes);
         cost.unspillable_bytes = options.unspillable_bytes.unwrap_or(cost.unspillable_bytes);
-        let _admitted = if resent { None } else { Some(self.find_room(&tables, cost).await?) };
+        let _admitted = self.find_room(&tables, cost).await?;
         *self.leadership.intake.last_staging.lock() = cost;
         let _opening = self.leadership.intake.opening.reserve(1);
         if checkpoint_wanted() { Ok(Proposed::Later) } else { self.append(proposal).await.map(Proposed::Decided) }
     }
 
-    async fn begin_checkpoint(&self, proposal: Proposal) -> Result<Proposed> {
+    async fn begin_checkpoint(&self, proposal: Proposal, deadline: Option<Tenure>) -> Result<Proposed> {
         let none_open = || {
             *self.leadership.intake.checkpoint_wanted_until.lock() = Instant::now() + LINGER;
             self.leadership.intake.opening.used_bytes() == 0
@@ -292,9 +306,9 @@ impl LeaderContext {
         if !self.wait_until(none_open).await {
             return Ok(Proposed::Later);
         }
-        let reply = self.append(proposal).await;
+        let reply = self.append_in_time(proposal, CommitDelay::Off, deadline).await;
         *self.leadership.intake.checkpoint_wanted_until.lock() = Instant::now();
-        reply.map(Proposed::Decided)
+        reply
     }
 
     fn max_delay(&self) -> Duration {

@@ -1,4 +1,4 @@
-//! The commits that this leader has logged and not yet decided, so that no later write overtakes one that is in doubt.
+//! The commits and commands that this leader has logged and not yet decided, so that no later write overtakes one that is in doubt.
 //!
 //! A snapshot needs no disk, so it can lack a commit whose sender has given up on it. A write that was computed from such a
 //! snapshot would miss that commit's rows, which would appear after it. A sender gives up only once its
