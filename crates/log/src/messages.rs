@@ -14,7 +14,7 @@ use silt_host::rpc::{Lane, Request};
 use crate::proposal::{Decision, Proposal, Reply};
 use crate::record::RowForm;
 use crate::record::{PackedRecords, Record};
-use crate::snapshot::{PackedSnapshot, SnapshotUpdate};
+use crate::snapshot::{News, PackedDownload};
 use crate::state_machine::Tenure;
 use crate::{
     CheckpointState, CommitDelay, Conflict, LockId, LockScope, ReadSet, Report, Reports, SourcePosition, StagingId,
@@ -38,9 +38,9 @@ pub(crate) use requests;
 
 requests! {
     Witnessed<Watch>: "log.watch" on Quick -> (ClusterView, SeenEntry);
-    DownloadCatalog: "log.download" on Bulk -> PackedSnapshot;
+    Witnessed<DownloadCatalog>: "log.download" on Bulk -> (PackedDownload, SeenEntry);
     Witnessed<Follow>: "log.follow" on Entries -> (Option<FeedPage>, SeenEntry);
-    Witnessed<GetSnapshot>: "log.read" on Quick -> (SnapshotUpdate, SeenEntry);
+    Witnessed<GetSnapshot>: "log.read" on Quick -> (News, SeenEntry);
     Witnessed<Propose>: "log.propose" on Entries -> (Proposed, SeenEntry);
     LockTables: "log.hold" on Quick -> Option<GrantedLock>;
     RenewLock: "log.renew" on Quick -> ();
@@ -99,12 +99,17 @@ pub(crate) struct ClusterView {
     /// It has applied no edit later than this.
     pub last_edit: Lsn,
     /// Present if the sender wanted edits.
-    pub update: Option<SnapshotUpdate>,
+    pub news: Option<News>,
 }
 
-/// Asks for a node's latest snapshot, with the whole catalog. Unlike [`GetSnapshot`], it may be stale.
+/// Asks for a node's latest snapshot, however much has changed. Unlike [`GetSnapshot`], it may be stale.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DownloadCatalog;
+pub(crate) struct DownloadCatalog {
+    /// The sender's LSN, if it has a catalog.
+    pub known: Option<Lsn>,
+    /// The reply reaches at least this far.
+    pub wanted: Lsn,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Leader {

@@ -51,31 +51,25 @@ impl Snapshot {
         Self { lsn, catalog, last_writes: last_writes.into_iter().collect() }
     }
 
-    /// Moves this snapshot forward. The update must have been requested at or before this snapshot's LSN.
-    pub(crate) fn advance(&mut self, update: SnapshotUpdate) {
-        if update.lsn <= self.lsn {
-            return;
-        }
-        let last_writes = update.last_writes.unpack(update.lsn);
-        match update.catalog {
-            CatalogUpdate::Whole(catalog) => *self = Self::new(update.lsn, catalog, last_writes),
-            CatalogUpdate::Edits(edits) => {
-                for (lsn, edit) in edits.iter().filter(|(lsn, _)| *lsn > self.lsn) {
+    /// Moves this snapshot forward. Edits must have been requested at or before this snapshot's LSN.
+    pub(crate) fn advance(&mut self, download: Download) {
+        match download {
+            Download::Whole { lsn, catalog, last_writes } if lsn > self.lsn => {
+                *self = Self::new(lsn, catalog, last_writes.unpack(lsn));
+            }
+            Download::Edits(update) if update.lsn > self.lsn => {
+                for (lsn, edit) in update.edits.iter().filter(|(lsn, _)| *lsn > self.lsn) {
                     Arc::make_mut(&mut self.catalog).apply(*lsn, edit);
                     if let Edit::DropTable { table } = edit {
                         self.last_writes.remove(table);
                     }
                 }
-                self.last_writes.extend(last_writes);
+                self.last_writes.extend(update.last_writes.unpack(update.lsn));
                 self.lsn = update.lsn;
             }
+            _ => {}
         }
     }
-}
-
-/// A whole catalog may have gigabytes.
-fn serialize_aside<S: serde::Serializer>(catalog: &Arc<Catalog>, to: S) -> std::result::Result<S::Ok, S::Error> {
-    silt_host::lone_thread::step_aside(|| catalog.serialize(to))
 }
 
 fn changed<'a, K: Ord + Copy, V: PartialEq>(old: &'a OrdMap<K, V>, new: &'a OrdMap<K, V>) -> impl Iterator<Item = K> {
@@ -88,8 +82,36 @@ fn changed<'a, K: Ord + Copy, V: PartialEq>(old: &'a OrdMap<K, V>, new: &'a OrdM
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotUpdate {
     pub lsn: Lsn,
-    pub catalog: CatalogUpdate,
+    pub edits: Vec<(Lsn, Edit)>,
     pub last_writes: LastWrites,
+}
+
+/// What a read or a poll says of the catalog. It is small, since it shares its lane and its deadline with heartbeats.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    Update(SnapshotUpdate),
+    /// The log has reached this LSN, and the asker needs a [`Download`] to follow it.
+    TooMuch(Lsn),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Download {
+    Edits(SnapshotUpdate),
+    /// For a client that has no catalog, or whose edits the log no longer has.
+    Whole {
+        lsn: Lsn,
+        catalog: Arc<Catalog>,
+        last_writes: LastWrites,
+    },
+}
+
+impl Download {
+    pub fn into_snapshot(self) -> Result<Snapshot> {
+        let Self::Whole { lsn, catalog, last_writes } = self else {
+            return Err(Error::corrupt("a snapshot has no catalog"));
+        };
+        Ok(Snapshot::new(lsn, catalog, last_writes.unpack(lsn)))
+    }
 }
 
 /// Some tables, each with its last write.
@@ -115,33 +137,22 @@ impl LastWrites {
     }
 }
 
-/// A whole snapshot, compressed for the nodes that are starting. It is cheap to clone.
+/// A compressed [`Download`]. It is cheap to clone.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct PackedSnapshot(Bytes);
+pub(crate) struct PackedDownload(Bytes);
 
-impl PackedSnapshot {
-    /// The update must have the whole catalog.
-    pub fn pack(whole: &SnapshotUpdate) -> Self {
-        Self(Compression::Zstd.compress(&postcard::to_io(whole, Vec::new()).expect("writing to memory cannot fail")))
+impl PackedDownload {
+    pub fn pack(download: &Download) -> Self {
+        Self(Compression::Zstd.compress(&postcard::to_io(download, Vec::new()).expect("writing to memory cannot fail")))
     }
 
     pub fn size_bytes(&self) -> u64 {
         self.0.len() as u64
     }
 
-    pub fn unpack(&self) -> Result<Snapshot> {
-        let plain = decompress(&self.0, plain_size(&self.0)?)?;
-        let SnapshotUpdate { lsn, catalog, last_writes } = postcard::from_bytes(&plain).map_err(Error::corrupt)?;
-        let CatalogUpdate::Whole(catalog) = catalog else { return Err(Error::corrupt("a snapshot has no catalog")) };
-        Ok(Snapshot::new(lsn, catalog, last_writes.unpack(lsn)))
+    pub fn unpack(&self) -> Result<Download> {
+        postcard::from_bytes(&decompress(&self.0, plain_size(&self.0)?)?).map_err(Error::corrupt)
     }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum CatalogUpdate {
-    Edits(Vec<(Lsn, Edit)>),
-    /// The whole catalog, for a client that has none, or is too far behind to be sent edits.
-    Whole(#[serde(serialize_with = "serialize_aside")] Arc<Catalog>),
 }
 
 #[cfg(test)]
@@ -170,14 +181,14 @@ mod tests {
 
     #[test]
     fn fuzz_packed_snapshot() {
-        let catalog = CatalogUpdate::Whole(Arc::new(Catalog::new(silt_core::Epoch(7))));
+        let catalog = Arc::new(Catalog::new(silt_core::Epoch(7)));
         let last_writes = LastWrites::pack(Default::default(), Lsn(9));
-        let packed = PackedSnapshot::pack(&SnapshotUpdate { lsn: Lsn(9), catalog, last_writes });
-        assert_eq!(packed.unpack().unwrap().lsn, Lsn(9));
+        let packed = PackedDownload::pack(&Download::Whole { lsn: Lsn(9), catalog, last_writes });
+        assert_eq!(packed.unpack().unwrap().into_snapshot().unwrap().lsn, Lsn(9));
         let plain = decompress(&packed.0, plain_size(&packed.0).unwrap()).unwrap();
         silt_fuzz::fuzz(&[plain.into(), packed.0.into()], |input| {
-            PackedSnapshot(Bytes::copy_from_slice(input)).unpack().ok();
-            PackedSnapshot(Compression::Zstd.compress(input)).unpack().ok();
+            PackedDownload(Bytes::copy_from_slice(input)).unpack().and_then(Download::into_snapshot).ok();
+            PackedDownload(Compression::Zstd.compress(input)).unpack().and_then(Download::into_snapshot).ok();
         });
     }
 }

@@ -16,6 +16,7 @@ use silt_host::{Host, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::INLINE_BYTES;
+use super::catch_up::CatchUp;
 use super::leader_clock::LeaderClock;
 use super::routing::Routing;
 use crate::compression::Compression;
@@ -23,7 +24,7 @@ use crate::messages::{
     AdmissionOptions, ClusterView, GetSnapshot, Leader, Propose, Proposed, SeenEntry, SnapshotPurpose, Witnessed,
 };
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
-use crate::snapshot::SnapshotUpdate;
+use crate::snapshot::{Download, News};
 use crate::{Accepted, LogSettings, Maintenance, Snapshot, too_busy};
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -53,6 +54,7 @@ pub(super) struct LeaderLink {
     pub connected: Instant,
     pub addresses: Mutex<Vec<String>>,
     pub routing: Mutex<Routing>,
+    pub catch_up: CatchUp,
     known: Mutex<Snapshot>,
     seen: Mutex<SeenEntry>,
     leader_clock: Mutex<LeaderClock>,
@@ -73,6 +75,7 @@ impl LeaderLink {
             leader_clock: Mutex::default(),
             addresses: Mutex::new(addresses),
             routing: Mutex::new(routing),
+            catch_up: CatchUp::new(),
         }
     }
 
@@ -88,9 +91,18 @@ impl LeaderLink {
         self.settings.request_timeout
     }
 
-    pub fn learn(&self, update: SnapshotUpdate) {
+    /// Returns the LSN to catch up with, if the news could not bring it.
+    pub fn hear(&self, news: News) -> Option<Lsn> {
+        match news {
+            News::Update(update) => self.learn(Download::Edits(update)),
+            News::TooMuch(lsn) => return Some(lsn),
+        }
+        None
+    }
+
+    pub fn learn(&self, download: Download) {
         let mut known = self.known.lock();
-        known.advance(update);
+        known.advance(download);
         self.catalog.send_if_modified(|catalog| {
             let has_changed = !Arc::ptr_eq(catalog, &known.catalog);
             *catalog = known.catalog.clone();
@@ -114,8 +126,9 @@ impl LeaderLink {
     /// Brings the known snapshot up to date, with a linearizable read.
     pub async fn read(&self, purpose: SnapshotPurpose) -> Result<()> {
         let reply = self.ask(&self.witnessed(GetSnapshot { known: self.known_lsn(), purpose })).await?;
-        self.learn(self.see(reply));
-        Ok(())
+        let Some(lsn) = self.hear(self.see(reply)) else { return Ok(()) };
+        let caught_up = timeout(self.request_timeout(), self.catch_up_with(lsn)).await;
+        caught_up.map_err(|_| Error::retry("this node has yet to catch up with the catalog"))
     }
 
     pub fn leader_address(&self) -> Option<String> {

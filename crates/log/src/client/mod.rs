@@ -4,7 +4,7 @@
 //! trips: concurrent snapshots share one read, and concurrent transactions share one proposal.
 //!
 //! - [`link`] knows the leader, and gets one request to it.
-//! - [`watch`] keeps up with the leader and the catalog.
+//! - [`watch`] keeps up with the leader and the catalog, and [`catch_up`] downloads what is too large for that.
 //! - [`feed`] reads the committed entries, and [`routing`] chooses the follower to read from.
 //! - [`commit`] does group commit.
 //! - [`stager`] sends ahead the transactions that are too large for one entry.
@@ -13,6 +13,7 @@
 //! - [`loads`] keeps this node's loads open in the log.
 //! - [`search`] finds the keys that were written, once the state machine has forgotten them.
 
+mod catch_up;
 mod cluster_tasks;
 mod commit;
 mod durable_pins;
@@ -102,6 +103,7 @@ impl LogClient {
         let stagings = Arc::<Stagings>::default();
         let mut tasks = JoinSet::new();
         tasks.spawn(link.clone().watch_all(join.to_vec()));
+        tasks.spawn(link.clone().keep_catching_up());
         let [readers, writers] = [SnapshotPurpose::Read, SnapshotPurpose::Write].map(|purpose| {
             let (queue, waiting) = mpsc::channel(MAX_SNAPSHOT_WAITERS);
             tasks.spawn(share_reads(link.clone(), waiting, purpose));

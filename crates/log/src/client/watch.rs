@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use silt_core::{Error, Result};
+use silt_core::{Error, Lsn, Result};
 use silt_host::Host;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::catch_up::Downloader;
 use super::link::{CALL_MARGIN, LeaderLink, RETRY_PAUSE};
 use super::routing::SILENCE;
 use crate::Snapshot;
@@ -28,19 +29,19 @@ const SMALL_CLUSTER: usize = 16;
 const EDIT_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
 /// If the leader is the first to answer a starting client, the client waits this long for a follower.
 const WAIT_FOR_FOLLOWER: Duration = Duration::from_millis(100);
-const MAX_DOWNLOAD_WAIT: Duration = Duration::from_secs(120);
+/// While a download is under way, polls that ask for edits end at once. They are repeated this often, for their news of the leader.
+const POLL_INTERVAL_WHEN_BEHIND: Duration = Duration::from_millis(100);
 
 /// Waits until a node at `join` answers, enters its epoch, and downloads the catalog.
 pub(super) async fn first_contact(host: &Host, join: &[String]) -> (ClusterView, Snapshot) {
-    let mut wait = CALL_MARGIN;
+    let request = Witnessed { seen: SeenEntry::START, request: DownloadCatalog { known: None, wanted: Lsn::ZERO } };
+    let mut downloader = Downloader::new();
     loop {
         let (address, view) = find_a_node(host, join).await;
-        match download(host, address, wait).await {
+        match downloader.try_at(host, address, &request).await.and_then(|(download, _)| download.into_snapshot()) {
             Ok(snapshot) => return (view, snapshot),
             Err(error) => tracing::debug!(%address, %error, "cannot download the catalog"),
         }
-        // The catalog may be large, or many nodes may be waiting for it.
-        wait = (2 * wait).min(MAX_DOWNLOAD_WAIT);
         sleep(host.random.jitter(5 * RETRY_PAUSE)).await;
     }
 }
@@ -64,11 +65,6 @@ async fn find_a_node<'a>(host: &Host, join: &'a [String]) -> (&'a String, Cluste
         return (follower, view);
     }
     (address, view)
-}
-
-async fn download(host: &Host, address: &str, wait: Duration) -> Result<Snapshot> {
-    let packed = host.rpc.call(address, &DownloadCatalog, wait).await?;
-    host.cores.foreground(move || packed.unpack()).await
 }
 
 impl LeaderLink {
@@ -127,9 +123,7 @@ impl LeaderLink {
         let watch = Watch { term: Some(term), edits_after: wants_edits.then(|| self.known_lsn()), is_stranded };
         let view = self.see(self.host.rpc.call(address, &self.witnessed(watch), POLL_WAIT + CALL_MARGIN).await?);
         self.routing.lock().hear(address, view.applied);
-        if let Some(update) = view.update {
-            self.learn(update);
-        }
+        let too_much = view.news.and_then(|news| self.hear(news));
         if view.leader.as_ref().is_some_and(|leader| leader.term >= term) {
             *self.addresses.lock() = view.addresses;
         }
@@ -141,6 +135,9 @@ impl LeaderLink {
             }
             is_later
         });
+        if let Some(lsn) = too_much {
+            timeout(POLL_INTERVAL_WHEN_BEHIND, self.catch_up_with(lsn)).await.ok();
+        }
         Ok(view.last_edit > self.known_lsn())
     }
 }

@@ -15,7 +15,7 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipO
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Edit};
 use silt_core::envelope::Format;
 use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, NodeName, Result};
@@ -34,7 +34,7 @@ use super::raft::{LogId, RaftEntry, Types, genesis, log_id, snapshot_meta};
 use super::wal::Wal;
 use crate::messages::{Decided, FeedEntries, FeedPage, SeenEntry};
 use crate::proposal::{Command, ProposalHeader, Reply};
-use crate::snapshot::{CatalogUpdate, LastWrites, SnapshotUpdate};
+use crate::snapshot::{Download, LastWrites, News, SnapshotUpdate};
 use crate::{LogSettings, Maintenance, Op, ReadSet, StateMachine};
 
 pub(super) const IMAGE: Format = Format { name: "the state machine's snapshot", magic: *b"SLDG" };
@@ -188,14 +188,27 @@ impl Applied {
         Ok(catalog)
     }
 
-    pub fn update(&self, known: Option<Lsn>) -> SnapshotUpdate {
+    pub fn news(&self, known: Lsn) -> News {
+        match self.history.recent_edits_after(known) {
+            Some(edits) => News::Update(self.update(known, edits)),
+            None => News::TooMuch(self.state().lsn()),
+        }
+    }
+
+    pub fn download(&self, known: Option<Lsn>) -> Download {
         let state = self.state();
-        let (catalog, since) = match known.and_then(|known| Some((self.history.edits_after(known)?, known))) {
-            Some((edits, known)) => (CatalogUpdate::Edits(edits), known),
-            None => (CatalogUpdate::Whole(state.catalog().clone()), Lsn::ZERO),
-        };
-        let last_writes = LastWrites::pack(state.written_since(since), state.lsn());
-        SnapshotUpdate { lsn: state.lsn(), catalog, last_writes }
+        match known.and_then(|known| Some(self.update(known, self.history.all_edits_after(known)?))) {
+            Some(update) => Download::Edits(update),
+            None => {
+                let last_writes = LastWrites::pack(state.written_since(Lsn::ZERO), state.lsn());
+                Download::Whole { lsn: state.lsn(), catalog: state.catalog().clone(), last_writes }
+            }
+        }
+    }
+
+    fn update(&self, known: Lsn, edits: Vec<(Lsn, Edit)>) -> SnapshotUpdate {
+        let lsn = self.state().lsn();
+        SnapshotUpdate { lsn, edits, last_writes: LastWrites::pack(self.state().written_since(known), lsn) }
     }
 
     /// Whether deciding it may cost more than its size, because it may edit the catalog or search far back among the recent writes.

@@ -14,9 +14,12 @@ use silt_core::{Lsn, TabletId, UnixMillis};
 use super::new_chunks::NewChunks;
 use crate::proposal::{BatchHeader, Command, Decision};
 
-/// A client further behind than this gets the whole catalog.
-const MAX_EDITS: usize = 4096;
-/// The same in bytes. No more than this of edits is kept from before the last checkpoint either.
+/// A client further behind than this must ask for a download.
+const MAX_RECENT_EDITS: usize = 4096;
+const MAX_RECENT_EDIT_BYTES: u64 = 256 << 10;
+/// A client further behind than this is sent the whole catalog.
+const MAX_DOWNLOADED_EDIT_BYTES: u64 = 2 * crate::bounds::MAX_COMMIT_BYTES;
+/// No more than this of edits is kept from before the last checkpoint.
 const MAX_EDIT_BYTES: u64 = 8 << 20;
 
 pub(super) struct History {
@@ -143,7 +146,7 @@ impl History {
             }
         }
         self.edits_bytes += edit_bytes;
-        while (self.edits.len() > MAX_EDITS || self.edits_bytes > MAX_EDIT_BYTES)
+        while (self.edits.len() > MAX_RECENT_EDITS || self.edits_bytes > MAX_RECENT_EDIT_BYTES)
             && let Some((forgotten, edit)) = self.edits.pop_front()
         {
             self.edits_start = forgotten;
@@ -165,13 +168,20 @@ impl History {
         (lsn >= self.start).then(|| fitting.map(|(_, verdict)| verdict.clone()).collect())
     }
 
-    /// `None` if they are gone.
-    pub fn edits_after(&self, lsn: Lsn) -> Option<Vec<(Lsn, Edit)>> {
+    /// `None` if they are too many for a small reply.
+    pub fn recent_edits_after(&self, lsn: Lsn) -> Option<Vec<(Lsn, Edit)>> {
         let seen = self.edits.partition_point(|(at, _)| *at <= lsn);
         (lsn >= self.edits_start).then(|| self.edits.range(seen..).cloned().collect())
     }
 
-    /// It looks at every entry between, so it reaches further back than [`Self::edits_after`].
+    /// `None` if they are gone, or if the whole catalog is likely to be smaller.
+    pub fn all_edits_after(&self, lsn: Lsn) -> Option<Vec<(Lsn, Edit)>> {
+        let are_kept = lsn >= self.start && self.totals_after(lsn).edit_bytes <= MAX_DOWNLOADED_EDIT_BYTES;
+        let kept = || self.edits_between(lsn, self.end()).map(|(lsn, edit)| (lsn, edit.clone())).collect();
+        self.recent_edits_after(lsn).or_else(|| are_kept.then(kept))
+    }
+
+    /// It looks at every entry between, so it reaches further back than [`Self::recent_edits_after`].
     pub fn edits_between(&self, after: Lsn, through: Lsn) -> impl Iterator<Item = (Lsn, &Edit)> {
         assert!(after >= self.start, "entries are kept from the last checkpoint on");
         let entries = (after.0 + 1..).zip(self.entries.range(self.position(after)..self.position(through)));

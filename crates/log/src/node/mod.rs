@@ -157,7 +157,10 @@ impl LogNode {
         routes.on(&node, recovery::answer);
         routes.on(&node, |node, watch: Witnessed<Watch>| async move { node.witness(watch, Voting::watch).await });
         routes.on(&node, |node, follow: Witnessed<Follow>| async move { node.witness(follow, Voting::follow).await });
-        routes.on(&node, |node, _: DownloadCatalog| async move { Ok(node.voting()?.download().await) });
+        routes.on(
+            &node,
+            |node, ask: Witnessed<DownloadCatalog>| async move { node.witness(ask, Voting::download).await },
+        );
         routes.on(&node, |node, find: FindWrittenKeys| async move { node.voting()?.find_written_keys(find).await });
         peers::serve(&node, routes);
         pledges::serve(&node, routes);
@@ -395,7 +398,7 @@ impl Voting {
             addresses,
             applied: applied.state().lsn(),
             last_edit: applied.history.last_edit(),
-            update: edits_after.map(|known| applied.update(Some(known))),
+            news: edits_after.map(|known| applied.news(known)),
         })
     }
 

@@ -121,7 +121,7 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
                 lead.wait_for_overdue_commits().await?;
             }
             let LeaderContext { node: voting, leadership } = lead;
-            voting.read(leadership.term, &leadership.reads, |applied| applied.update(Some(known))).await
+            voting.read(leadership.term, &leadership.reads, |applied| applied.news(known)).await
         })
         .await
     });
