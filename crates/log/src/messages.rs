@@ -46,7 +46,8 @@ requests! {
     RenewLock: "log.renew" on Quick -> ();
     ReleaseLock: "log.release" on Quick -> ();
     RenewStagings: "log.tend" on Quick -> ();
-    Report: "log.heartbeat" on Quick -> ();
+    // The reply is the end of the log, if the leader has a quorum.
+    Report: "log.heartbeat" on Quick -> Option<Lsn>;
     GetReports: "log.reports" on Quick -> Reports;
     GetSources: "log.sources" on Bulk -> Vec<crate::SourceProgress>;
     GetOffsets: "log.offsets" on Bulk -> Vec<(String, u64)>;

@@ -80,7 +80,10 @@ impl RunningNode {
         let mut routes = self.node.host.rpc.routes();
         let LogRole { node, running, scheduling } = self.node.start_log(&mut routes);
         let probe = node.clone();
-        self.vitals.follow(move || NodeStatus { leader: *probe.leading().borrow(), ..probe.state().into() });
+        self.vitals.follow(move || {
+            let leader = *probe.leading().borrow();
+            NodeStatus { leader, ..probe.state().into() }.provided(probe.is_caught_up())
+        });
         let stopping = async {
             self.stop.cancelled().await;
             node.hand_over().await;
@@ -97,10 +100,11 @@ impl RunningNode {
         Governor::start(self.memory.bytes(), self.purge, None)?;
         let (log, mut routes) = (self.node.connect().await, self.node.host.rpc.routes());
         let DeltaRole { node, running } = self.node.start_delta(log.clone(), log.clone(), &mut routes);
-        let (probe, me, catalogs) = (node.clone(), self.node.member.clone(), log.watch());
+        let (probe, me, catalogs, ends) = (node.clone(), self.node.member.clone(), log.watch(), log.recent_ends());
         self.vitals.follow(move || {
             let me = Member { state: probe.state(), ..me.clone() };
-            catalogs.borrow().shown_state(&me).into()
+            let status = NodeStatus::from(catalogs.borrow().shown_state(&me));
+            status.provided(ends.is_reached_by(probe.served_through()))
         });
         let proof = self.folder.join(RETIRED_FILE);
         std::fs::remove_file(&proof).ok();
@@ -159,10 +163,11 @@ impl RunningNode {
             let cache = Some(distribution.cache_report(self.node.settings.cache.memory_bytes));
             Report { oldest_pinned: reader.oldest_pin(), load: waiting.round() as u32, cache, ..Report::new(member()) }
         };
-        let (probe, catalogs) = (member.clone(), log.watch());
+        let (probe, catalogs, ends) = (member.clone(), log.watch(), log.recent_ends());
         self.vitals.follow(move || {
             let (me, catalog) = (probe(), catalogs.borrow().clone());
             NodeStatus { group: catalog.pool(&me.pool).rosters.duty_of(&me.name), ..catalog.shown_state(&me).into() }
+                .provided(ends.is_in_touch())
         });
         let Settings { postgres, rosters, .. } = self.node.settings.clone();
         if let Some(password) = &self.credentials.first_password {

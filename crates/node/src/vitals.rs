@@ -33,6 +33,17 @@ impl From<MemberState> for NodeStatus {
     }
 }
 
+impl NodeStatus {
+    /// A node that was up is starting again while it is cut off from the log, or far behind it.
+    pub(crate) fn provided(self, is_caught_up: bool) -> Self {
+        if self.state == MemberState::Up && !is_caught_up {
+            Self { state: MemberState::Starting, ..self }
+        } else {
+            self
+        }
+    }
+}
+
 type StateProbe = Box<dyn Fn() -> NodeStatus + Send + Sync>;
 
 /// The node is starting until its role says how to ask.

@@ -183,6 +183,11 @@ impl DeltaNode {
         self.0.state()
     }
 
+    /// How far it has read the log for the tablets that it serves.
+    pub fn served_through(&self) -> Lsn {
+        self.0.served.borrow().through
+    }
+
     /// From now on it reports that it is draining, so that its tablets are moved. It serves each until it has gone.
     pub fn retire(&self) {
         self.0.is_retiring.store(true, Ordering::Relaxed);

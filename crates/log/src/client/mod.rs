@@ -11,6 +11,7 @@
 //! - [`table_locks`] makes a table's other writers wait.
 //! - [`durable_pins`] records pinned snapshots in the log.
 //! - [`loads`] keeps this node's loads open in the log.
+//! - [`recent_ends`] tells whether this node is caught up.
 //! - [`search`] finds the keys that were written, once the state machine has forgotten them.
 
 mod catch_up;
@@ -23,6 +24,7 @@ mod leader_clock;
 mod link;
 mod loads;
 mod mirrors;
+mod recent_ends;
 mod routing;
 mod search;
 mod stager;
@@ -54,6 +56,7 @@ use self::link::LeaderLink;
 use self::loads::HeldLoads;
 pub use self::loads::OpenLoad;
 use self::mirrors::HeldMirrors;
+pub use self::recent_ends::RecentEnds;
 pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
@@ -88,6 +91,7 @@ struct ClientState {
     feed: Arc<FeedReader>,
     loads: Arc<HeldLoads>,
     mirrors: HeldMirrors,
+    recent_ends: RecentEnds,
     read_ahead: Mutex<Option<ReadAhead>>,
     /// Whether a snapshot has shown that no sequence is left [to be joined](Catalog::needs_joining). None can come after that.
     has_counters: AtomicBool,
@@ -114,6 +118,7 @@ impl LogClient {
 
         Self(Arc::new(ClientState {
             feed: Arc::new(FeedReader::new(link.clone())),
+            recent_ends: RecentEnds::new(link.settings.down_after),
             link,
             readers,
             writers,
@@ -251,7 +256,12 @@ impl LogClient {
 
     /// Once it returns, the member is in the catalog as reported.
     pub async fn heartbeat(&self, report: Report) -> Result<()> {
-        self.link().ask(&report).await
+        self.link().ask(&report).await.map(drop)
+    }
+
+    /// It learns only while this client is [sending heartbeats](Self::keep_reporting).
+    pub fn recent_ends(&self) -> RecentEnds {
+        self.0.recent_ends.clone()
     }
 
     /// Where a transaction counts its changes as it gathers them.
@@ -286,7 +296,10 @@ impl LogClient {
             report.loads = self.0.loads.running();
             report.ended_loads = self.0.loads.ended(&report.member.name, &catalog);
             // A heartbeat is neither retried nor awaited for long, because the next one is fresher.
-            timeout(settings.down_after / 2, self.link().try_leader(&report)).await.ok();
+            let asked = Instant::now();
+            if let Ok(Ok(Some(end))) = timeout(settings.down_after / 2, self.link().try_leader(&report)).await {
+                self.0.recent_ends.add(asked, end);
+            }
             timeout(settings.report_interval, leader.changed()).await.ok();
         }
     }

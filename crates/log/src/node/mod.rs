@@ -63,6 +63,7 @@ use self::runtime::seeded;
 use self::slow_disk::DiskRaces;
 use self::stall::Stall;
 use self::wal::Wal;
+use crate::client::RecentEnds;
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{
     ClusterView, DownloadCatalog, FeedPage, FindWrittenKeys, Follow, Leader, SeenEntry, Watch, Witnessed,
@@ -91,6 +92,7 @@ struct LogNodeState {
     wal: OnceLock<Wal>,
     voting: RwLock<Option<Arc<Voting>>>,
     state: RwLock<MemberState>,
+    recent_ends: OnceLock<RecentEnds>,
     leading: tokio::sync::watch::Sender<bool>,
     stopped: CancellationToken,
     /// What a client has seen of the log, and the log lacks.
@@ -150,6 +152,7 @@ impl LogNode {
             wal,
             voting,
             state,
+            recent_ends: OnceLock::new(),
             leading,
             stopped,
             lost_position,
@@ -179,6 +182,12 @@ impl LogNode {
     /// `Starting` until it has caught up, then `Up`.
     pub fn state(&self) -> MemberState {
         *self.0.state.read()
+    }
+
+    /// Whether it has what the log had a moment ago.
+    pub fn is_caught_up(&self) -> bool {
+        let (Some(ends), Ok(voting)) = (self.0.recent_ends.get(), self.0.voting()) else { return false };
+        ends.is_reached_by(Lsn(voting.applier.last_applied().borrow().index))
     }
 
     /// Whether this node believes that it leads.
@@ -358,6 +367,7 @@ impl LogNodeState {
     async fn report(self: Arc<Self>) -> Result<()> {
         let client = LogClient::connect(&self.host, std::slice::from_ref(&self.me.rpc), self.settings.clone()).await;
         let voting = self.voting()?;
+        self.recent_ends.get_or_init(|| client.recent_ends());
         // SQL shows it as a BIGINT.
         let run = Some(self.host.random.next_u64() >> 1);
         let report = || Report {

@@ -100,10 +100,12 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     });
     routes.on(node, |node, request: LockTables| async move { node.voting()?.lead()?.lock(request).await });
     routes.on(node, |node, request: RenewStagings| async move { node.voting()?.lead()?.renew_stagings(request).await });
-    routes.on(
-        node,
-        |node, report: Report| async move { node.voting()?.lead()?.with_own_addresses()?.hear(report).await },
-    );
+    routes.on(node, |node, report: Report| async move {
+        let lead = node.voting()?.lead()?.with_own_addresses()?;
+        let end = lead.node.applier.applied().state().lsn();
+        lead.hear(report).await?;
+        Ok(lead.has_quorum().then_some(end))
+    });
     routes.on(node, |node, _: GetReports| async move { Ok(node.voting()?.lead()?.reports()) });
     routes.on(node, |node, ReleaseLock(lock)| async move {
         node.voting()?.lead()?.leadership.intake.release(lock);
@@ -342,6 +344,12 @@ impl LeaderContext {
         }
     }
 
+    fn has_quorum(&self) -> bool {
+        let heard = self.node.raft.metrics().borrow().last_quorum_acked;
+        self.node.voters == 1
+            || heard.is_none_or(|at| openraft::Instant::elapsed(&*at) <= self.node.settings.election_timeout)
+    }
+
     async fn append(&self, proposal: Proposal) -> Result<Reply> {
         self.append_with(proposal, CommitDelay::Off, None).await
     }
@@ -352,13 +360,10 @@ impl LeaderContext {
         commit_delay: CommitDelay,
         undecided: Option<Undecided>,
     ) -> Result<Reply> {
-        let Voting { raft, host, settings, appends, .. } = &*self.node;
+        let Voting { host, appends, .. } = &*self.node;
         // Without a quorum openraft would refuse the proposal too, but its error leaves open whether the entry was
         // appended.
-        let quorum_heard = raft.metrics().borrow().last_quorum_acked;
-        if self.node.voters > 1
-            && quorum_heard.is_some_and(|at| openraft::Instant::elapsed(&*at) > settings.election_timeout)
-        {
+        if !self.has_quorum() {
             return Err(Error::retry("the log has no quorum"));
         }
         let began = Instant::now();
