@@ -51,6 +51,21 @@ async fn a_full_delta_refuses_the_runaway_table_but_not_its_neighbour_or_a_resen
     assert_eq!(keys_after(&client, Lsn::ZERO).await, [0, 7, 0, 1]);
 }
 
+/// CO-2. They have no rows, a few, and so many that they would be staged.
+#[tokio::test(start_paused = true)]
+async fn resends_add_nothing_to_the_log() {
+    let (_cluster, client) = Cluster::start(8, tiny()).await;
+    let source = Some(SourcePosition { name: "feed".into(), sequence: 1, previous: None });
+    let numbered = |request| CommitRequest { source: source.clone(), ..request };
+    client.commit(numbered(upsert(TABLE, 0..5000))).await.unwrap();
+    tokio::time::sleep(secs(2)).await;
+    let before = client.snapshot().await.unwrap().lsn;
+    for request in [CommitRequest::of([]), upsert(TABLE, 0..3), upsert(TABLE, 0..5000)] {
+        assert_eq!(client.commit(numbered(request)).await, Ok(Outcome::Resent));
+        assert_eq!(client.snapshot().await.unwrap().lsn, before);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_a_delta_node_has_yet_to_apply_counts_against_its_budget() {
     let (_cluster, client) = Cluster::start(2, tiny()).await;

@@ -168,3 +168,47 @@ async fn a_fleet_gets_one_copy_each_of_the_catalog_and_its_edits_from_the_follow
     let all_have_it = eventually("the edit", || fleet.iter().all(|(node, _)| node.latest().lsn >= last));
     timeout(secs(1), all_have_it).await.expect("a stale follower held back an edit");
 }
+
+/// DS-2. The catalog has 4 MB, which would take each node 20 s.
+#[tokio::test(start_paused = true)]
+async fn nodes_follow_a_commit_of_very_many_edits_without_the_whole_catalog() {
+    const NODES: u64 = 8;
+    let (cluster, admin) = Cluster::start(5, LogSettings::default()).await;
+    join_all((0..500).map(|number| edit(&admin, number))).await;
+    let names = Vec::from_iter((0..NODES).map(|number| format!("query-{number}")));
+    let fleet = join_all(names.iter().map(|name| cluster.client(name))).await;
+    sleep(secs(1)).await;
+    names.iter().for_each(|name| cluster.world.network.set_bandwidth(name, 200_000));
+    replied_bytes(&cluster).await;
+
+    let create = |number| Ddl::create_table(&format!("t{number}"), Schema::new(&[("k", ColumnType::Int)], 1), 1).into();
+    admin.commit(CommitRequest::of((0..4200).map(create))).await.unwrap();
+    let expected = admin.snapshot().await.unwrap().catalog;
+    for snapshot in join_all(fleet.iter().map(LogClient::snapshot)).await {
+        assert_eq!(snapshot.unwrap().catalog, expected);
+    }
+    let sent_bytes: u64 = replied_bytes(&cluster).await.iter().sum();
+    assert!(sent_bytes < NODES * 500_000, "{sent_bytes} bytes were sent");
+}
+
+/// DS-2. The log no longer has the edits, and the catalog takes longer to send than any call is first given.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_cut_off_for_long_downloads_the_catalog_over_a_slow_link() {
+    let (cluster, admin) = Cluster::start(6, LogSettings { retention_bytes: 0, ..LogSettings::default() }).await;
+    let node = cluster.client("query").await;
+    cluster.world.network.isolate("query");
+    join_all((0..500).map(|number| edit(&admin, number))).await;
+    let written = write(&admin, 1).await;
+    checkpoint(&admin).await.unwrap();
+    sleep(secs(5)).await;
+    replied_bytes(&cluster).await;
+    cluster.world.network.heal();
+    cluster.world.network.set_bandwidth("query", 200_000);
+
+    let catching_up = async { while node.snapshot().await.is_err() {} };
+    timeout(secs(120), catching_up).await.expect("the node never caught up");
+    assert_eq!(node.latest().catalog, admin.snapshot().await.unwrap().catalog);
+    assert_eq!(node.latest().last_write(TABLE), written);
+    let [leader, ..] = replied_bytes(&cluster).await;
+    assert!(leader < 500_000, "the leader sent {leader} bytes");
+}

@@ -430,6 +430,24 @@ async fn a_commit_in_doubt_is_not_logged_after_its_error() {
     }
 }
 
+/// CO-4.
+#[tokio::test(start_paused = true)]
+async fn a_command_in_doubt_is_not_logged_after_its_error() {
+    for (seed, delay_s) in (44..).zip([6, 12, 17, 40]) {
+        let (cluster, client) = Cluster::start(seed, tiny()).await;
+        let other = cluster.client("other").await;
+        cluster.addresses.iter().for_each(|to| cluster.world.network.set_delay_between("client", to, secs(delay_s)));
+        let error = client.propose(Maintenance::SetFolding(false)).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
+        other.propose(Maintenance::SetFolding(true)).await.unwrap();
+        sleep(secs(60)).await;
+        assert!(
+            other.snapshot().await.unwrap().catalog.folding,
+            "with a delay of {delay_s} s, it came after a later one"
+        );
+    }
+}
+
 /// O-100. One follower is away and the other gets only heartbeats, so the leader gives snapshots but decides nothing.
 #[tokio::test(start_paused = true)]
 async fn the_snapshot_of_a_write_waits_for_a_commit_in_doubt_and_that_of_a_query_does_not() {
