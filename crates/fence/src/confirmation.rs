@@ -15,6 +15,8 @@
 //!
 //! Otherwise the step fails and is tried again. So while any two nodes have different stores, the log keeps everything. Only a
 //! mark is made although no witness answers. It leaves no store behind unless all of them have.
+//!
+//! A load may have a hundred thousand objects. They are confirmed in batches, each with its own deadline.
 
 use std::collections::BTreeSet;
 use std::ops::Deref;
@@ -27,7 +29,7 @@ use silt_core::object::Publisher;
 use silt_core::{Error, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
 use silt_log::Maintenance;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Fence;
 use crate::line::Line;
@@ -36,6 +38,11 @@ use crate::witness::{self, SECOND_LOOK_AFTER, Testimony};
 /// How much longer a job waits for the other witnesses, once a log node has seen its output. A checkpoint gives them all the
 /// time, since only its end makes the log forget.
 const JOB_GRACE: Duration = Duration::from_secs(2);
+
+/// A batch doubles while the witnesses are quick with it, and halves when they are slow.
+const FIRST_BATCH: usize = 64;
+const SMALLEST_BATCH: usize = 16;
+const LARGEST_BATCH: usize = 4096;
 
 /// Objects that have been found in the cluster's store. Only this module can make one, and [publishing](crate::publishing) takes one.
 #[must_use = "nothing is published without it"]
@@ -63,26 +70,44 @@ impl NewObjects for ObjectName {
 impl Fence {
     /// Confirms what a job or a load has written. Call it as late as possible.
     pub async fn confirm<T: NewObjects>(&self, output: T) -> Result<Confirmed<T>> {
-        let names = output.names().into_iter().cloned().collect();
-        self.confirm_names(names).await.map(|()| Confirmed(output))
-    }
-
-    fn confirm_names(&self, names: Vec<ObjectName>) -> BoxFuture<'_, Result<()>> {
-        let confirming = async move {
-            if let Some(name) = first_missing(self, &names).await? {
-                return Err(just_put(&name));
-            }
-            ask_twice(self, Role::Log, &names, JOB_GRACE).await.map(drop)
-        };
-        confirming.boxed()
+        let names = Vec::from_iter(output.names().into_iter().cloned());
+        self.confirm_in_batches(Role::Log, &names, JOB_GRACE).await.map(|()| Confirmed(output))
     }
 
     /// Confirms objects for which the leader speaks, so that the witness must be a delta node.
     pub(crate) async fn confirm_as_leader(&self, names: &[ObjectName]) -> Result<()> {
-        if let Some(name) = first_missing(self, names).await? {
-            return Err(just_put(&name));
-        }
-        ask_twice(self, Role::Delta, names, self.settings.reply_timeout).await.map(drop)
+        self.confirm_in_batches(Role::Delta, names, self.settings.reply_timeout).await
+    }
+
+    /// It fails for lack of time only if the witnesses cannot get through the smallest batch. With no names, they still look at the line.
+    fn confirm_in_batches<'a>(
+        &'a self,
+        role: Role,
+        names: &'a [ObjectName],
+        grace: Duration,
+    ) -> BoxFuture<'a, Result<()>> {
+        let confirming = async move {
+            let (mut rest, mut size) = (names, FIRST_BATCH);
+            loop {
+                let (batch, later) = rest.split_at(size.min(rest.len()));
+                if let Some(name) = first_missing(self, batch).await? {
+                    return Err(just_put(&name));
+                }
+                let began = Instant::now();
+                match ask_twice(self, role, batch, grace).await {
+                    Ok(_) if later.is_empty() => return Ok(()),
+                    Ok(_) => {
+                        silt_host::stall::note_progress();
+                        let is_quick = began.elapsed() < self.settings.reply_timeout / 2;
+                        size = if is_quick { size * 2 } else { size / 2 }.clamp(SMALLEST_BATCH, LARGEST_BATCH);
+                        rest = later;
+                    }
+                    Err(_) if batch.len() > SMALLEST_BATCH => size = SMALLEST_BATCH,
+                    Err(error) => return Err(error),
+                }
+            }
+        };
+        confirming.boxed()
     }
 
     /// Confirms a checkpoint that is to follow `last`. What that one needed too is not looked for: the log could not bring it back,
@@ -97,7 +122,9 @@ impl Fence {
     ) -> Result<Confirmed<Checkpoint>> {
         let manifest = Manifest::read(&self.store, &checkpoint).await?;
         let is_own = |name: &ObjectName| name.publisher() == Some(Publisher::Checkpoint { lsn: checkpoint.lsn });
-        let mut files = BTreeSet::from_iter(manifest.state.catalog.file_objects().filter(|it| !excused.contains(it)));
+        let files = manifest.state.catalog.tablets.values().flat_map(|tablet| tablet.files.values());
+        let mut files =
+            BTreeSet::from_iter(files.flat_map(|file| file.own_objects()).filter(|it| !excused.contains(it)));
         if let Some(last) = last {
             for name in self.log.catalog_at(last.lsn).await?.file_objects() {
                 files.remove(name);

@@ -26,7 +26,7 @@ impl NewObjects for JobFiles {
     }
 }
 
-/// What a bulk load has announced.
+/// What a bulk load or a copy has announced.
 pub struct LoadFiles {
     pub load: JobId,
     pub files: Vec<Arc<File>>,
@@ -34,7 +34,7 @@ pub struct LoadFiles {
 
 impl NewObjects for LoadFiles {
     fn names(&self) -> BTreeSet<&ObjectName> {
-        self.files.iter().flat_map(|file| file.objects()).collect()
+        self.files.iter().flat_map(|file| file.own_objects()).collect()
     }
 }
 

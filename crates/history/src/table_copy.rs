@@ -23,58 +23,66 @@ use silt_fold::load::TableLoader;
 use silt_fold::rewrite::{OutputShape, Rewrite, sorted_block};
 use silt_log::{LoadPhase, OpenLoad};
 use silt_part::DeleteBitmap;
+use silt_store::Store;
 
 const TABLETS_AT_ONCE: usize = 16;
 const CHUNKS_AT_ONCE: usize = 4;
 const BITMAPS_AT_ONCE: usize = 16;
+const FILES_PER_LOOK: usize = 1024;
 /// A bitmap takes at most about half a megabyte.
 const BITMAPS_PER_OBJECT: usize = 32;
 /// About what a fold holds for each row, and for each byte that a pack has of it.
 const MEMORY_PER_ITEM: u64 = 200;
 const MEMORY_PER_PACKED_BYTE: u64 = 8;
 
-/// Returns a load that is ready to be adopted. `table` is one of the manifest's, perhaps without some columns.
+/// Returns a load that is ready to be adopted. `table` is one of the manifest's, perhaps without some columns. Its transaction has made
+/// so many copies that it `follows`.
 pub fn copy_table<'a>(
     loader: &'a TableLoader,
     checkpoint: &'a Checkpoint,
     manifest: &'a Manifest,
     table: &'a Table,
     replaces: Option<TableId>,
+    follows: u32,
 ) -> BoxFuture<'a, Result<(OpenLoad, Confirmed<LoadFiles>)>> {
     Box::pin(async move {
         let Context { log, name, store, .. } = &loader.context;
         let tablets = Vec::from_iter(manifest.state.catalog.tablets_of(table));
-        let hash_ranges = tablets.iter().map(|tablet| tablet.hashes).collect();
-        let terms = TableCopy { manifest: checkpoint.manifest.clone(), hash_ranges, family: table.family(), replaces };
+        let terms = TableCopy {
+            manifest: checkpoint.manifest.clone(),
+            hash_ranges: tablets.iter().map(|tablet| tablet.hashes).collect(),
+            family: table.family(),
+            replaces,
+            follows: Some(follows),
+        };
         let open = log.begin_copy(name.clone(), table.family(), terms).await?;
         open.note_progress(|it| (it.phase, it.tasks) = (LoadPhase::Writing, tablets.len() as u64));
-
         let copier = Copier { loader, manifest, table, open: &open };
-        let (mut copies, mut next_serial) = (Vec::new(), 0);
-        for tablet in tablets {
-            copies.push(copier.copy(tablet, next_serial).boxed());
-            next_serial += tablet.files.len() as u32;
+        let copying = async {
+            let (files, ()) = futures::try_join!(copier.copy_all(&tablets), check_present(store, &tablets))?;
+            loader.announce(&open, files).await
+        };
+        let outcome = copying.await;
+        // The objects of a snapshot that has ended are rightly gone.
+        if !log.snapshot().await?.catalog.history.keeps(&checkpoint.manifest) {
+            return Err(Error::retry("the snapshot expired or was dropped meanwhile; nothing was written"));
         }
-        let copied: Vec<_> = stream::iter(copies).buffer_unordered(TABLETS_AT_ONCE).try_collect().await?;
-        let (shared, folded): (Vec<_>, Vec<_>) = copied.into_iter().unzip();
-        let old_objects = shared.iter().flatten().flat_map(File::objects);
-        let old_objects =
-            Vec::from_iter(old_objects.filter(|it| it.publisher() != Some(Publisher::Job(open.load.id))).cloned());
-        let number = |(file, serial)| File { id: FileId { job: open.load.id, serial }, ..Arc::unwrap_or_clone(file) };
-        let folded = folded.into_iter().flatten().zip(next_serial..).map(number);
-        let files = Vec::from_iter(shared.into_iter().flatten().chain(folded).map(Arc::new));
-        match loader.announce(&open, files).await {
-            Ok(confirmed) => Ok((open, confirmed)),
-            // The fence takes every missing object for a new one, which another try would write again.
-            Err(error) => Err(match store.first_missing(&old_objects).await {
-                Ok(Some(_)) if !log.snapshot().await?.catalog.history.keeps(&checkpoint.manifest) => {
-                    Error::retry("the snapshot expired or was dropped meanwhile; nothing was written")
-                }
-                Ok(Some(lost)) => Error::corrupt(format!("the object store does not have {lost}")),
-                _ => error,
-            }),
-        }
+        outcome.map(|confirmed| (open, confirmed))
     })
+}
+
+/// Fails as corrupt if the store lacks an object that the copy would share. They are not new, so no witness need look for them.
+async fn check_present(store: &Store, tablets: &[&Arc<Tablet>]) -> Result<()> {
+    for files in Vec::from_iter(tablets.iter().flat_map(|tablet| tablet.files.values())).chunks(FILES_PER_LOOK) {
+        let mut first_bytes = Vec::new();
+        for file in files {
+            let names = file.footer.iter().map(|footer| &footer.object).chain([&file.index.object]);
+            first_bytes.extend(names.map(|name| Extent { object: name.clone(), bytes: 0..1 }));
+        }
+        store.get_extents(&first_bytes).await?;
+        silt_host::stall::note_progress();
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +96,19 @@ struct Copier<'a> {
 impl Copier<'_> {
     fn load(self) -> JobId {
         self.open.load.id
+    }
+
+    async fn copy_all(self, tablets: &[&Arc<Tablet>]) -> Result<Vec<Arc<File>>> {
+        let (mut copies, mut next_serial) = (Vec::new(), 0);
+        for tablet in tablets {
+            copies.push(self.copy(tablet, next_serial).boxed());
+            next_serial += tablet.files.len() as u32;
+        }
+        let copied: Vec<_> = stream::iter(copies).buffer_unordered(TABLETS_AT_ONCE).try_collect().await?;
+        let (shared, folded): (Vec<_>, Vec<_>) = copied.into_iter().unzip();
+        let number = |(file, serial)| File { id: FileId { job: self.load(), serial }, ..Arc::unwrap_or_clone(file) };
+        let folded = folded.into_iter().flatten().zip(next_serial..).map(number);
+        Ok(shared.into_iter().flatten().chain(folded).map(Arc::new).collect())
     }
 
     /// The tablet's shared files, numbered from `first_serial`, and its new ones, which are yet to be numbered.

@@ -285,7 +285,7 @@ impl Store {
     /// object from a missing bucket.
     pub async fn first_missing(&self, names: &[ObjectName]) -> Result<Option<ObjectName>> {
         let reads = Vec::from_iter(names.iter().map(|name| self.read_fragment(name, 0..1)));
-        let found = gather(reads, MAX_REQUESTS_PER_CALL).await?;
+        let found = gather(reads, self.sender.settings.max_requests / 4).await?;
         Ok(names.iter().zip(found).find(|(_, found)| found.is_none()).map(|(name, _)| name.clone()))
     }
 

@@ -130,7 +130,7 @@ async fn copy_any(client: &mut Client, loader: &TableLoader) -> Result<()> {
     let copying = async {
         let manifest = Manifest::read_as_history(&node.store, &node.host.cores, &checkpoint).await?;
         let Some(original) = manifest.state.catalog.tables.get(&id_in_manifest) else { return Ok(()) };
-        let (_open, files) = copy_table(loader, &checkpoint, &manifest, original, None).await?;
+        let (_open, files) = copy_table(loader, &checkpoint, &manifest, original, None, 0).await?;
         client.workload.oracle.lock().originals.insert(files.load, (table, at));
         client.rest().await;
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::file_columns::FileColumns;
+use crate::object::Publisher;
 use crate::{ColumnId, Extent, FileId, HashRange, Lsn, ObjectName, Schema};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +59,17 @@ impl File {
         let parquet = self.footer.as_ref().map(|footer| &footer.object);
         let bitmap = self.bitmap.as_ref().map(|bitmap| &bitmap.extent.object);
         [Some(&self.index.object), parquet, bitmap].into_iter().flatten()
+    }
+
+    /// Whether a copy has taken its rows and its index from a kept manifest, under a new id.
+    pub fn is_shared(&self) -> bool {
+        self.index.object.publisher() != Some(Publisher::Job(self.id.job))
+    }
+
+    /// Those that were written for this file. What it shares has passed the fence before, and no log could make it again.
+    pub fn own_objects(&self) -> impl Iterator<Item = &ObjectName> {
+        let bitmap = self.bitmap.as_ref().map(|bitmap| &bitmap.extent.object);
+        self.objects().filter(move |&name| !self.is_shared() || Some(name) == bitmap)
     }
 }
 

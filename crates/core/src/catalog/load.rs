@@ -45,6 +45,9 @@ pub struct TableCopy {
     /// The table whose files it is to replace, if that exists already.
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub replaces: Option<TableId>,
+    /// How many copies its transaction holds already. One from before data version 18 does not say, and counts as a load.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub follows: Option<u32>,
 }
 
 /// The terms of a load that bypasses the log. Its commit replaces the table's tablets with new ones that hold its files.

@@ -22,6 +22,7 @@ use crate::rewrite::OutputShape;
 
 /// How many files one entry of the log announces.
 const FILES_PER_ANNOUNCEMENT: usize = 256;
+
 impl TableLoader {
     /// Whether a table has no rows and no markers at a snapshot that was just taken. A write since then may go unnoticed,
     /// but it also keeps a bulk load from committing.
@@ -104,6 +105,7 @@ impl TableLoader {
         let load = open.load.id;
         for files in files.chunks(FILES_PER_ANNOUNCEMENT) {
             self.context.log.advance_load(LoadCommand::Announce { load, files: files.to_vec() }).await?;
+            silt_host::stall::note_progress();
         }
         self.place(open).await?;
         let files = self.context.fence().confirm(LoadFiles { load, files }).await?;

@@ -21,7 +21,7 @@ use crate::soundness::{self, Expectations};
 
 /// What the attempts at one checkpoint have found.
 pub(super) struct LostObjects {
-    /// Those of bulk loads and clones. Keeping the log would not bring them back.
+    /// Those that bulk loads and clones have written. Keeping the log would not bring them back.
     pub never_logged: BTreeSet<ObjectName>,
     pub loads: SeenLoads,
     /// The tables that cannot be rebuilt. That takes the output of every job since the last checkpoint, even what has been replaced.
@@ -127,9 +127,7 @@ impl LostObjects {
         tablets: &[Arc<Tablet>],
         new: &BTreeSet<ObjectName>,
     ) -> Result<BTreeSet<ObjectName>> {
-        let may_be_folded = |file: &&Arc<File>| {
-            file.index.object.publisher() == Some(Publisher::Job(file.id.job)) && !self.loads.contains(file.id.job)
-        };
+        let may_be_folded = |file: &&Arc<File>| !file.is_shared() && !self.loads.contains(file.id.job);
         let files = || tablets.iter().flat_map(|tablet| tablet.files.values());
         let mut expected = soundness::of_files(files().filter(may_be_folded));
         expected.extend(soundness::of_bitmaps(files().filter_map(|file| Some((file.id, file.bitmap.clone()?)))));
@@ -183,7 +181,7 @@ pub(super) async fn verify_packs(context: &Context, manifest: &Manifest, open: L
 }
 
 fn objects_of(tablet: &Tablet) -> impl Iterator<Item = &ObjectName> {
-    tablet.files.values().flat_map(|file| file.objects())
+    tablet.files.values().flat_map(|file| file.own_objects())
 }
 
 fn keeps_the_log(name: &ObjectName) -> String {

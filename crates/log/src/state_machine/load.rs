@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use silt_core::access::{RoleId, denied};
 use silt_core::catalog::{BulkLoad, Catalog, Edit, File, Load, MemberState};
+use silt_core::error::SqlState;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TableId};
 
 use super::StateMachine;
@@ -25,6 +26,8 @@ use crate::LoadCommand;
 use crate::ddl::{MAX_TABLETS, REPLICAS, commit_load, open_load, place};
 
 const MAX_LOADS: usize = 1024;
+/// A copy stays open until its transaction commits, and one transaction may put back every table of a large database.
+const MAX_COPIES: usize = 4096;
 
 /// Fails if a table has changed since a bulk load found it empty. `last_write` is the table's.
 pub fn check_unchanged(catalog: &Catalog, table: TableId, last_write: Lsn, bulk: BulkLoad) -> Result<()> {
@@ -52,7 +55,8 @@ impl StateMachine {
         let catalog = &*self.catalog;
         Ok(match command {
             LoadCommand::Begin { table, coordinator, bulk } => {
-                let load = self.new_load(table, coordinator)?;
+                check_room_for_load(catalog)?;
+                let load = self.new_load(table, coordinator);
                 if let Some(bulk) = bulk {
                     let is_sound = (1..=MAX_TABLETS).contains(&bulk.tablets) && bulk.empty_at < self.lsn;
                     require(is_sound, "the terms of the load are malformed")?;
@@ -63,10 +67,15 @@ impl StateMachine {
             LoadCommand::BeginCopy { table, coordinator, copy } => {
                 let is_sound = copy.hash_ranges == [HashRange::ALL] || divides(&copy.hash_ranges, HashRange::ALL);
                 require(is_sound, "the terms of the copy are malformed")?;
-                Some(Edit::BeginLoad(Arc::new(Load { copy: Some(copy), ..self.new_load(table, coordinator)? })))
+                match copy.follows {
+                    Some(held) => check_room_for_copy(catalog, held)?,
+                    None => check_room_for_load(catalog)?,
+                }
+                Some(Edit::BeginLoad(Arc::new(Load { copy: Some(copy), ..self.new_load(table, coordinator) })))
             }
             LoadCommand::BeginAppend { table, coordinator, bulk } => {
-                let load = self.new_load(table, coordinator)?;
+                check_room_for_load(catalog)?;
+                let load = self.new_load(table, coordinator);
                 check_unchanged(catalog, table, self.recent.last_write(table), bulk)?;
                 let hash_ranges = Vec::from_iter(catalog.tablets_of(&catalog.tables[&table]).map(|it| it.hashes));
                 let is_sound = hash_ranges.len() == bulk.tablets as usize && bulk.empty_at < self.lsn;
@@ -88,12 +97,9 @@ impl StateMachine {
         })
     }
 
-    fn new_load(&self, table: TableId, coordinator: NodeName) -> Result<Load> {
-        if self.catalog.loads.len() >= MAX_LOADS {
-            return Err(Error::over_budget("too many loads are running; nothing was written"));
-        }
+    fn new_load(&self, table: TableId, coordinator: NodeName) -> Load {
         let (files, replicas) = Default::default();
-        Ok(Load {
+        Load {
             id: self.catalog.next.job,
             table,
             begun_at: self.now,
@@ -103,7 +109,7 @@ impl StateMachine {
             replicas,
             copy: None,
             appends_to: None,
-        })
+        }
     }
 
     /// The edits that commit a bulk load. `catalog` is as the transaction's earlier operations left it.
@@ -119,6 +125,28 @@ impl StateMachine {
         }
         commit_load(catalog, load, load.table)
     }
+}
+
+fn count_copies(catalog: &Catalog) -> usize {
+    catalog.loads.values().filter(|load| load.copy.as_ref().is_some_and(|copy| copy.follows.is_some())).count()
+}
+
+fn check_room_for_load(catalog: &Catalog) -> Result<()> {
+    if catalog.loads.len() - count_copies(catalog) >= MAX_LOADS {
+        return Err(Error::over_budget("too many loads are running; nothing was written"));
+    }
+    Ok(())
+}
+
+/// A retry can help only if the room is taken by other transactions than the one that `held` so many copies.
+fn check_room_for_copy(catalog: &Catalog, held: u32) -> Result<()> {
+    if held as usize >= MAX_COPIES {
+        let message = format!("a transaction can clone, restore or undrop at most {MAX_COPIES} tables");
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+    } else if count_copies(catalog) >= MAX_COPIES {
+        return Err(Error::over_budget("too many tables are being cloned or restored; nothing was written"));
+    }
+    Ok(())
 }
 
 fn shares_files(load: &Load) -> bool {

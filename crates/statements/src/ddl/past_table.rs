@@ -503,7 +503,10 @@ impl PastStatement<'_> {
         origin.catalog().check_whole(table.id)?;
         let annotations = origin.catalog().annotations.get(&table.name).filter(|_| acl.is_some()).cloned();
         let replaces = self.now.table_named(&name).filter(|_| kind == AdoptionKind::Restore).map(|it| it.id);
-        let (load, files) = copy_table(&self.loader, &origin.checkpoint, &origin.manifest, table, replaces).await?;
+        let steps = self.workspace.writes().steps().iter();
+        let follows = steps.filter(|step| matches!(step, WriteStep::Ddl(Ddl::Adopt(_), _))).count() as u32;
+        let (load, files) =
+            copy_table(&self.loader, &origin.checkpoint, &origin.manifest, table, replaces, follows).await?;
         // The name must still mean the table whose columns were compared.
         let catalog = self.workspace.catalog().await?;
         let adopter = catalog.table_named(&name).ok_or_else(|| no_such_relation(&name))?.id;
