@@ -24,6 +24,7 @@ mod listing;
 mod probe;
 mod publishing;
 mod rules;
+mod spared;
 mod store_check;
 mod takeover;
 mod turns;
@@ -41,8 +42,10 @@ use silt_store::Store;
 pub use self::confirmation::{Confirmed, NewObjects};
 pub use self::error::{Doubt, FenceError, Mismatch};
 pub use self::lease::BucketLease;
+pub use self::line::spared_now;
 pub use self::probe::PutProbe;
 pub use self::publishing::{JobFiles, LoadFiles};
+pub use self::spared::Spared;
 pub use self::store_check::StoreCheck;
 pub use self::takeover::AbandonedLine;
 

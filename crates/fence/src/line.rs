@@ -17,8 +17,8 @@
 //! The leader also *renews* the head, by putting it again under a further name. That is a lease, which only decides who
 //! wins: a copy that starts beside a live cluster sees the renewals, and stops before it has written anything.
 //!
-//! Each mark names the last finished checkpoint. Garbage is deleted only behind a mark, so the head's checkpoint is always whole,
-//! and a [restore](crate::takeover) starts from it.
+//! Each mark names the last finished checkpoint, and the history that is kept. Garbage is deleted only behind a mark, so what the head
+//! [spares](crate::spared) is always whole, and a [restore](crate::takeover) starts from it.
 //!
 //! A store that lacks the last two marks is an old copy. But marks go on while some [witness] cannot look, and the leader may
 //! then be putting them in a copy. So those are not held against any store, until all have vouched for them, or a checkpoint has.
@@ -26,6 +26,7 @@
 //! A put may reach another store than the look before it did. So a mark counts only [beside the record before it](Listing::proven_place),
 //! and a node takes a [`LineTurn`] for each look and its put, so that no two records can stray together.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,7 @@ use crate::Fence;
 use crate::error::{Doubt, FenceError, FenceResult};
 use crate::listing::{LinePlace, Listing, Listings};
 use crate::rules::{Grounds, Sightings, judge};
+use crate::spared::Spared;
 use crate::wholeness::{UNKNOWN_ORIGINAL, check_whole, must_be_whole};
 use crate::witness;
 
@@ -65,13 +67,17 @@ pub(crate) struct MarkInBucket {
     address: String,
     /// The last checkpoint to have finished when the mark was first put.
     #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
-    pub checkpoint: Option<Checkpoint>,
+    checkpoint: Option<Checkpoint>,
+    /// The history that was kept then.
+    #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
+    history: Option<BTreeSet<u64>>,
 }
 
 impl MarkInBucket {
-    pub async fn put(store: &Store, name: ObjectName, mark: LineMark, checkpoint: Option<Checkpoint>) -> Result<()> {
+    pub async fn put(store: &Store, name: ObjectName, mark: LineMark, spared: Spared) -> Result<()> {
+        let Spared { checkpoint, history } = spared;
         let LineMark { number, lsn, token } = mark;
-        let stored = Self { number, lsn, token, address: store.address().into(), checkpoint };
+        let stored = Self { number, lsn, token, address: store.address().into(), checkpoint, history };
         store.put_if_absent(&name, MARK.encode(&stored).into()).await.map(drop)
     }
 
@@ -83,6 +89,10 @@ impl MarkInBucket {
 
     pub fn mark(&self) -> LineMark {
         LineMark { number: self.number, lsn: self.lsn, token: self.token }
+    }
+
+    pub fn spared(&self) -> Spared {
+        Spared { checkpoint: self.checkpoint.clone(), history: self.history.clone() }
     }
 }
 
@@ -250,21 +260,20 @@ impl Line {
                 }
                 ours = log.snapshot().await?.catalog.line;
             }
-            // The catalog must be no older than the mark, or its checkpoint might be garbage behind that mark.
-            let checkpoint = log.snapshot().await?.catalog.checkpoint.clone();
+            let spared = Spared::by(&log.snapshot().await?.catalog);
             // Winning proves nothing, since the name may be free because it has been collected. The next round decides.
-            MarkInBucket::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours, checkpoint).await?;
+            MarkInBucket::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours, spared).await?;
         }
         Err(Error::retry("the bucket does not list the log's last mark").into())
     }
 
     async fn put_again(&self, fence: &Fence, head: LineMark) -> Result<LinePlace> {
-        let checkpoint = match &self.head {
-            Some(head) => head.checkpoint.clone(),
-            None => fence.log.snapshot().await?.catalog.checkpoint.clone(),
+        let spared = match &self.head {
+            Some(head) => head.spared(),
+            None => Spared::by(&fence.log.snapshot().await?.catalog),
         };
         let renewal = (head.number, self.place().1 + 1);
-        MarkInBucket::put(&fence.store, ObjectName::in_line(self.epoch, renewal), head, checkpoint).await?;
+        MarkInBucket::put(&fence.store, ObjectName::in_line(self.epoch, renewal), head, spared).await?;
         Ok(renewal)
     }
 
@@ -309,6 +318,19 @@ impl Fence {
     /// deleted from then on.
     pub async fn cover(&self, lsn: Lsn) -> FenceResult<()> {
         Line::cover(self, lsn).await.map(drop)
+    }
+}
+
+/// What the head spares, in the store of a running cluster that has had this catalog. None of that has been deleted so far.
+pub async fn spared_now(store: &Store, catalog: &Catalog) -> Result<Spared> {
+    let (listings, mut rounds) = (Listings::new(store.clone()), 1..MAX_ROUNDS);
+    loop {
+        let Some(&head) = listings.fresh(catalog).await?.records.last() else { return Ok(Spared::default()) };
+        match MarkInBucket::get(store, catalog.epoch, head).await {
+            // The line may have moved on since the listing.
+            Err(_) if rounds.next().is_some() => {}
+            mark => return Ok(mark?.map(|mark| mark.spared()).unwrap_or_default()),
+        }
     }
 }
 

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use silt_core::catalog::{Checkpoint, LineMark};
+use silt_core::catalog::LineMark;
 use silt_core::error::SqlState;
 use silt_core::{Epoch, Error, ObjectName, Result};
 use silt_store::Store;
@@ -23,6 +23,7 @@ use crate::lease::QUIET_INTERVALS;
 use crate::line::MarkInBucket;
 use crate::listing::{LinePlace, Listings};
 use crate::rules::SEAL;
+use crate::spared::Spared;
 
 /// A line that has been seen to stand still.
 pub struct AbandonedLine {
@@ -36,7 +37,7 @@ pub struct AbandonedLine {
 struct LineEnd {
     place: LinePlace,
     mark: Option<LineMark>,
-    checkpoint: Option<Checkpoint>,
+    spared: Spared,
 }
 
 fn still_running() -> Error {
@@ -53,10 +54,12 @@ async fn records(store: &Store, epoch: Epoch, start: LinePlace) -> Result<Vec<Li
 impl LineEnd {
     /// An earlier mark cannot stand in for a damaged one, since its checkpoint may be in the course of being deleted.
     async fn read(store: &Store, epoch: Epoch, records: &[LinePlace]) -> Result<Self> {
-        let Some(&place) = records.last() else { return Ok(Self { place: (0, 0), mark: None, checkpoint: None }) };
+        let Some(&place) = records.last() else {
+            return Ok(Self { place: (0, 0), mark: None, spared: Spared::default() });
+        };
         for &renewal in records.iter().rev().take_while(|(number, _)| *number == place.0) {
             if let Some(found) = MarkInBucket::get(store, epoch, renewal).await? {
-                return Ok(Self { place, mark: Some(found.mark()), checkpoint: found.checkpoint });
+                return Ok(Self { place, mark: Some(found.mark()), spared: found.spared() });
             }
         }
         Err(Error::corrupt(format!("the last mark, {}, is damaged", ObjectName::in_line(epoch, place))))
@@ -79,18 +82,18 @@ impl AbandonedLine {
         }
     }
 
-    /// The checkpoint that its last mark names.
-    pub fn checkpoint(&self) -> Option<&Checkpoint> {
-        self.end.checkpoint.as_ref()
+    /// What its last mark names.
+    pub fn spared(&self) -> &Spared {
+        &self.end.spared
     }
 
-    /// Once this returns, the log can judge nothing more to be garbage, and [`Self::checkpoint`] is final. `token` must be random.
+    /// Once this returns, the log can judge nothing more to be garbage, and [`Self::spared`] is final. `token` must be random.
     pub async fn seal(&mut self, token: u64) -> Result<()> {
         let Self { store, epoch, end } = &*self;
         let lsn = end.mark.unwrap_or_default().lsn;
         let put = |number| {
             let (name, mark) = (ObjectName::in_line(*epoch, (number, 0)), LineMark { number, lsn, token });
-            MarkInBucket::put(store, name, mark, end.checkpoint.clone())
+            MarkInBucket::put(store, name, mark, end.spared.clone())
         };
         let read_end = async || LineEnd::read(store, *epoch, &records(store, *epoch, end.place).await?).await;
         let number = end.place.0 + 1;
@@ -112,6 +115,7 @@ mod tests {
 
     use object_store::memory::InMemory;
     use silt_core::Lsn;
+    use silt_core::catalog::Checkpoint;
     use silt_host::Random;
 
     use super::*;
@@ -119,13 +123,14 @@ mod tests {
     const EPOCH: Epoch = Epoch(1);
     const INTERVAL: Duration = Duration::from_secs(2);
 
-    fn checkpoint(number: u64) -> Checkpoint {
-        Checkpoint { lsn: Lsn(10 * number), manifest: "manifest".into() }
+    fn spared(number: u64) -> Spared {
+        let checkpoint = Checkpoint { lsn: Lsn(10 * number), manifest: "manifest".into() };
+        Spared { checkpoint: Some(checkpoint), history: Some([number].into()) }
     }
 
     async fn mark(store: &Store, place @ (number, _): LinePlace) {
         let mark = LineMark { number, lsn: Lsn(10 * number + 1), token: 0 };
-        MarkInBucket::put(store, ObjectName::in_line(EPOCH, place), mark, Some(checkpoint(number))).await.unwrap();
+        MarkInBucket::put(store, ObjectName::in_line(EPOCH, place), mark, spared(number)).await.unwrap();
     }
 
     async fn line() -> Store {
@@ -146,7 +151,7 @@ mod tests {
         for token in [1, 2] {
             let mut line = AbandonedLine::watch(&store, EPOCH, INTERVAL).await.unwrap();
             line.seal(token).await.unwrap();
-            assert_eq!(line.checkpoint(), Some(&checkpoint(7)));
+            assert_eq!(line.spared(), &spared(7));
         }
         assert_eq!(places(&store).await, [(7, 1), (8, 0), (9, 0), (SEAL, 0)]);
     }
@@ -182,7 +187,7 @@ mod tests {
             store.put(&name, "junk".into()).await.unwrap();
         };
         damage((7, 1)).await;
-        assert_eq!(AbandonedLine::watch(&store, EPOCH, INTERVAL).await.unwrap().checkpoint(), Some(&checkpoint(7)));
+        assert_eq!(AbandonedLine::watch(&store, EPOCH, INTERVAL).await.unwrap().spared(), &spared(7));
         damage((7, 0)).await;
         assert!(AbandonedLine::watch(&store, EPOCH, INTERVAL).await.is_err());
     }

@@ -40,13 +40,13 @@ impl LostCluster {
         epochs.push(epoch);
         let line = AbandonedLine::watch(store, epoch, lease_interval).await?;
         // A restored cluster that has made no mark has deleted nothing.
-        let checkpoint = line.checkpoint().or(first_checkpoint.as_ref()).ok_or_else(|| {
+        let checkpoint = line.spared().checkpoint.as_ref().or(first_checkpoint.as_ref()).ok_or_else(|| {
             refusal(
                 "no mark in it names a checkpoint. The cluster never finished one, or last ran on a build from before data \
                  version 16",
             )
         })?;
-        let point = RestorePoint::read(store, cores, checkpoint).await?;
+        let point = RestorePoint::read(store, cores, checkpoint, Some(line.spared())).await?;
         Ok(Self { store: store.clone(), epochs, line, point })
     }
 
@@ -57,8 +57,9 @@ impl LostCluster {
 
     /// Gives up whatever came after [`Self::point`], for good. The next blank log nodes on this store found the new cluster.
     pub async fn restore(mut self, random: &Random) -> Result<()> {
+        let spared = self.line.spared().clone();
         self.line.seal(random.next_u64()).await?;
-        if self.line.checkpoint().is_some_and(|last| last != self.point.checkpoint()) {
+        if *self.line.spared() != spared {
             return Err(refusal("the log made one more mark before it was shut out. Run the restore again"));
         }
         self.point.hands_over_slots = true;

@@ -3,20 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
 use silt_core::catalog::{Checkpoint, HistoryEdit, KeptHistory, LogTime};
 use silt_core::error::SqlState;
 use silt_core::object::Publisher;
 use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result, UnixMillis};
 use silt_delta::checkpoint::Manifest;
+use silt_fence::Spared;
 use silt_host::{Cores, Random};
 use silt_log::{CheckpointState, put_origin};
 use silt_store::Store;
 
 use crate::{snapshots, successor};
-
-const MANIFESTS_AT_ONCE: usize = 8;
 
 pub struct RestorePoint {
     checkpoint: Checkpoint,
@@ -29,7 +26,10 @@ pub struct RestorePoint {
 
 impl RestorePoint {
     /// Fails, and names an object, unless the store has all that the checkpoint needs. It reads only manifests.
-    pub async fn read(store: &Store, cores: &Cores, checkpoint: &Checkpoint) -> Result<Self> {
+    ///
+    /// It keeps the history that the old log has `spared`, whatever that lacks: damage fails only the tables that it touches, and may yet
+    /// be mended. A backup has no history.
+    pub async fn read(store: &Store, cores: &Cores, checkpoint: &Checkpoint, spared: Option<&Spared>) -> Result<Self> {
         let mut manifest = Manifest::read_as_history(store, cores, checkpoint).await?;
         let mut needed = manifest.objects();
         needed.insert(checkpoint.manifest.clone());
@@ -49,20 +49,14 @@ impl RestorePoint {
                 needed.len()
             )));
         }
-        find_departed(store, &mut catalog.history, checkpoint, present.keys()).await?;
-        let is_whole = async |kept: &Checkpoint| match Manifest::read_as_history(store, cores, kept).await {
-            Err(damage) if damage.kind == ErrorKind::Corrupt => Ok(None),
-            read => {
-                Ok::<_, Error>(read?.objects().iter().all(|it| present.contains_key(it)).then(|| kept.manifest.clone()))
-            }
-        };
-        let kept = catalog
-            .history
-            .manifests()
-            .filter(|kept| present.contains_key(&kept.manifest))
-            .unique_by(|it| &it.manifest);
-        let whole: Vec<_> = stream::iter(kept.map(&is_whole)).buffer_unordered(MANIFESTS_AT_ONCE).try_collect().await?;
-        successor::keep_only(&mut catalog.history, &BTreeSet::from_iter(whole.into_iter().flatten()));
+        let mut kept = BTreeSet::new();
+        if let Some(spared) = spared {
+            // An older mark does not say what it spares. A manifest that is absent has then most likely been deleted.
+            let is_spared = |name: &&ObjectName| spared.includes(name).unwrap_or_else(|| present.contains_key(name));
+            find_departed(store, &mut catalog.history, checkpoint, present.keys().filter(is_spared)).await?;
+            kept.extend(catalog.history.manifests().map(|it| &it.manifest).filter(is_spared).cloned());
+        }
+        successor::keep_only(&mut catalog.history, &kept);
         // Before data version 16, a manifest did not say when its checkpoint began.
         let at = manifest.state.at.or(present.get(&checkpoint.manifest).copied()).unwrap_or(UnixMillis::ZERO);
         Ok(Self { checkpoint: checkpoint.clone(), manifest, at, hands_over_slots: false })
@@ -104,7 +98,7 @@ impl RestorePoint {
 
 /// The log learns that a checkpoint has saved its departed tables only after the checkpoint's own LSN. So its catalog has them as
 /// unsaved, and their manifest is looked for beside its own.
-async fn find_departed(
+pub(crate) async fn find_departed(
     store: &Store,
     history: &mut KeptHistory,
     checkpoint: &Checkpoint,
@@ -113,7 +107,7 @@ async fn find_departed(
     let own = &checkpoint.manifest;
     let is_beside =
         |name: &&ObjectName| *name != own && (name.epoch(), name.publisher()) == (own.epoch(), own.publisher());
-    for name in Vec::from_iter(present.filter(is_beside).filter(|name| name.as_str().ends_with(".manifest"))) {
+    for name in Vec::from_iter(present.filter(is_beside).filter(|name| is_manifest(name))) {
         if history.unsaved().next().is_none() {
             break;
         }
@@ -129,6 +123,10 @@ async fn find_departed(
         history.apply(checkpoint.lsn, &HistoryEdit::SaveDeparted { saved, tables });
     }
     Ok(())
+}
+
+pub(crate) fn is_manifest(name: &ObjectName) -> bool {
+    name.as_str().ends_with(".manifest")
 }
 
 /// Up to where a checkpoint goes.

@@ -17,8 +17,8 @@ const MAX_SKIPPED: u64 = 1 << 30;
 const MAX_SKIPPED_AT_RANDOM: u64 = 1 << 40;
 
 /// Forgets the history that is not in these manifests, and the names that were only lent to commands of the old cluster.
-pub fn keep_only(history: &mut KeptHistory, whole: &BTreeSet<ObjectName>) {
-    let is_whole = |kept: &Checkpoint| whole.contains(&kept.manifest);
+pub fn keep_only(history: &mut KeptHistory, manifests: &BTreeSet<ObjectName>) {
+    let is_kept = |kept: &Checkpoint| manifests.contains(&kept.manifest);
     let old = history.clone();
     // A backup that was still copying may have committed since, and its offer is lost with the log.
     for (text, name) in old.names.iter().filter(|(text, _)| Borrower::has_named(text)) {
@@ -29,12 +29,12 @@ pub fn keep_only(history: &mut KeptHistory, whole: &BTreeSet<ObjectName>) {
     // A name without a checkpoint is waiting for the one that is being restored.
     let stays = |(text, name): &(String, SnapshotName)| {
         let is_lent = name.expiry.is_some() && Borrower::has_named(text);
-        !is_lent && old.kept_by(name).is_none_or(|kept| is_whole(&kept.checkpoint))
+        !is_lent && old.kept_by(name).is_none_or(|kept| is_kept(&kept.checkpoint))
     };
     history.names = old.names.clone().into_iter().filter(stays).collect();
-    history.checkpoints = old.checkpoints.into_iter().filter(|(_, kept)| is_whole(&kept.checkpoint)).collect();
+    history.checkpoints = old.checkpoints.into_iter().filter(|(_, kept)| is_kept(&kept.checkpoint)).collect();
     for (key, departed) in old.departed {
-        if departed.unsaved().is_some() || departed.saved().is_some_and(|saved| !is_whole(saved)) {
+        if departed.unsaved().is_some() || departed.saved().is_some_and(|saved| !is_kept(saved)) {
             let rows = DepartedRows::GivenUp("they were not in what this cluster was restored from".into());
             history.departed.insert(key, Arc::new(DepartedTable { rows, ..DepartedTable::clone(&departed) }));
         }

@@ -23,7 +23,8 @@ pub(super) struct KeptObjects {
 
 enum NamedObjects {
     Known(RoaringTreemap),
-    /// The manifest is missing or damaged. It may yet be put back, so whatever is old enough to be in it is spared.
+    /// The manifest is missing or damaged. It may yet be put back, so it is read again each time, and
+    /// whatever is old enough to be in it is spared.
     Unknown {
         lsn: Lsn,
         next_job: JobId,
@@ -41,7 +42,7 @@ impl KeptObjects {
         let kept = BTreeMap::from_iter(catalog.history.manifests().map(|kept| (&kept.manifest, kept)));
         let (mut numbers, mut unknown) = (RoaringTreemap::new(), Vec::new());
         for (&name, &checkpoint) in &kept {
-            if !self.manifests.contains_key(name) {
+            if !matches!(self.manifests.get(name), Some(NamedObjects::Known(_))) {
                 let contents = self.read(context, catalog, checkpoint).await?;
                 self.manifests.insert(name.clone(), contents);
             }
@@ -66,7 +67,9 @@ impl KeptObjects {
         let mut objects = match Manifest::read_as_history(&context.store, &context.host.cores, checkpoint).await {
             Ok(manifest) => manifest.objects(),
             Err(error) if error.kind == ErrorKind::Corrupt => {
-                tracing::warn!(%error, "a kept checkpoint cannot be read, so no older object is deleted until it expires");
+                if !self.manifests.contains_key(&checkpoint.manifest) {
+                    tracing::warn!(%error, "a kept checkpoint cannot be read, so no older object is deleted until it is back or expires");
+                }
                 let next = catalog.history.checkpoints.get(&checkpoint.lsn).map_or(catalog.next, |kept| kept.next);
                 return Ok(NamedObjects::Unknown { lsn: checkpoint.lsn, next_job: next.job });
             }

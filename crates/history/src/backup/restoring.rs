@@ -25,7 +25,7 @@ impl Backup {
 
     /// Fails, and names an object, if the backup lacks any of the snapshot's.
     pub async fn point(&self, entry: &BackupEntry, transfer: &ObjectTransfer) -> Result<RestorePoint> {
-        RestorePoint::read(&self.store_of(entry), &transfer.cores, &entry.checkpoint).await
+        RestorePoint::read(&self.store_of(entry), &transfer.cores, &entry.checkpoint, None).await
     }
 
     /// Fills an empty store, so that the next blank log nodes found a cluster there. Several nodes may do this together.
@@ -68,7 +68,7 @@ impl Backup {
         steps.rotate_left(random.next_u64() as usize % entry.objects.len().max(1));
         transfer.run(steps).await?;
 
-        let point = RestorePoint::read(to, &transfer.cores, &entry.checkpoint).await?;
+        let point = RestorePoint::read(to, &transfer.cores, &entry.checkpoint, None).await?;
         // A snapshot with more ancestors would take a later number, and so displace the cluster of a restore that was quicker.
         if count_restores(to).await? > 0 {
             return check_awaits_founders(to, entry).await;
