@@ -69,6 +69,15 @@ impl Expected {
         }
     }
 
+    /// Where each of the parts begins that are verified by themselves.
+    pub fn part_starts(&self) -> Vec<u64> {
+        match self {
+            Self::Parquet { .. } | Self::Index(_) => vec![0],
+            Self::Bitmaps(bitmaps) => bitmaps.iter().map(|(_, bitmap)| bitmap.extent.bytes.start).collect(),
+            Self::Pack(spans) => spans.iter().map(|span| span.extent().bytes.start).collect(),
+        }
+    }
+
     /// Reads the object, and fails with its name unless it is sound. A damaged bitmap is replaced with its repair.
     pub async fn read(self: &Arc<Self>, store: &Store, cores: &Cores, name: &ObjectName) -> Result<Bytes> {
         let verify = async |bytes: Bytes| {

@@ -16,6 +16,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use metrics::counter;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use silt_core::{Error, Extent, ObjectName, Result, UnixMillis};
@@ -92,6 +93,11 @@ impl Store {
             aliases: None,
             loss_check: None,
         }
+    }
+
+    /// An empty one, in this process's memory.
+    pub fn in_memory() -> Self {
+        Self::new(Arc::new(InMemory::new()), Random::seeded(0))
     }
 
     /// `s3://bucket/prefix`, with the usual `AWS_*` variables, or the path of a folder.

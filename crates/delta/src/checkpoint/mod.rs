@@ -242,6 +242,15 @@ impl Manifest {
         cores.foreground(decode).await
     }
 
+    /// Leaves out the tablets of the other tables.
+    pub fn retain_tables(&mut self, is_wanted: impl Fn(TableId) -> bool) {
+        let unwanted = self.state.catalog.tablets.values().filter(|tablet| !is_wanted(tablet.table));
+        for id in Vec::from_iter(unwanted.map(|tablet| tablet.id)) {
+            Arc::make_mut(&mut self.state.catalog).tablets.remove(&id);
+            self.tablets.remove(&id);
+        }
+    }
+
     /// Every object that recovery from it needs, but for the manifest itself: packs, and files.
     pub fn objects(&self) -> BTreeSet<ObjectName> {
         let catalog = &self.state.catalog;

@@ -11,6 +11,7 @@
 //! backup is interrupted, each entry has all its objects.
 
 mod adding;
+mod checking;
 mod continuity;
 mod ownership;
 mod pruning;
@@ -19,13 +20,11 @@ mod restoring;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Checkpoint;
 use silt_core::envelope::Format;
 use silt_core::error::SqlState;
 use silt_core::{Epoch, Error, ObjectName, Result, UnixMillis};
-use silt_delta::checkpoint::Manifest;
 use silt_host::Cores;
 use silt_store::Store;
 
@@ -35,8 +34,6 @@ pub use self::ownership::Home;
 use self::ownership::Ownership;
 use self::pruning::Frontier;
 pub use self::pruning::Pruned;
-use crate::ObjectTransfer;
-use crate::check::Findings;
 use crate::restore_point::write_moment;
 
 pub(crate) const BACKUP_ENTRY: Format = Format { name: "an entry of a backup", magic: *b"SBAK" };
@@ -184,30 +181,5 @@ impl Backup {
             return Err(Error::corrupt(format!("{name} is not as it was when it was backed up")));
         }
         Ok(bytes)
-    }
-
-    /// Verifies every object of every snapshot, and then the rows of the latest.
-    pub async fn check(&self, transfer: &ObjectTransfer) -> Result<Findings> {
-        let (mut findings, mut objects) = (Findings::default(), BTreeMap::new());
-        for number in self.numbers().await? {
-            if let Some(entry) = findings.note(self.entry(number).await)? {
-                objects.extend(entry.stored_names().zip(entry.objects.values().copied()));
-            }
-        }
-        let reads = objects
-            .iter()
-            .map(|(name, &it)| (it.size_bytes, self.read(name, it, &transfer.cores).map(|it| Ok(it.map(drop)))));
-        for outcome in transfer.run(reads.collect()).await? {
-            findings.note(outcome)?;
-        }
-        if findings.problems.is_empty() {
-            let (_, latest) = self.numbered_or_latest(None).await?;
-            let store = self.store_of(&latest);
-            findings.check_rows(&store, &Manifest::read(&store, &latest.checkpoint).await?, transfer).await?;
-            let name = ObjectName::backup();
-            let decode = |bytes: Bytes| LINEAGE.decode::<Epoch>(&bytes).map_err(|error| error.context(&name));
-            findings.note(self.store.get(&name).await.and_then(decode))?;
-        }
-        Ok(findings)
     }
 }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use silt_delta::checkpoint::Manifest;
-use silt_history::check::Findings;
+use silt_history::check::{Findings, check_cluster, check_unfinished};
 use silt_history::snapshots::Borrower;
 use silt_history::{Backup, ObjectTransfer};
 use silt_host::{Cores, Random};
+use tokio::time::timeout;
 
-use super::lent_snapshot::ClusterAccess;
+use super::lent_snapshot::{ClusterAccess, LentSnapshot};
 use crate::progress::{megabytes, with_progress};
 use crate::restoring::open_existing;
 
@@ -42,38 +42,43 @@ impl CheckOptions {
         Ok(())
     }
 
-    /// Checks the tables as they are now, and then the objects that only named snapshots have.
+    /// It passes only by a checkpoint that began after it did.
     async fn check_cluster(&self, transfer: &ObjectTransfer) -> Result<Findings> {
-        let borrowing = self.cluster.borrow_snapshot(Borrower::Check.snapshot_name(Random::from_os().next_u64()));
-        let snapshot = match tokio::time::timeout(CHECKPOINT_PATIENCE, borrowing).await {
+        let borrow = || self.cluster.borrow_snapshot(Borrower::Check.snapshot_name(Random::from_os().next_u64()));
+        let snapshot = match timeout(CHECKPOINT_PATIENCE, borrow()).await {
             Ok(snapshot) => snapshot?,
             Err(_) => {
                 eprintln!(
-                    "No checkpoint has finished in {CHECKPOINT_PATIENCE:?}, so this checks the last one that did."
+                    "No checkpoint has finished in {CHECKPOINT_PATIENCE:?}. Looking for damage that holds them up."
                 );
-                self.cluster.last_snapshot().await?
+                let findings = self.check_held_up(transfer).await?;
+                if !findings.problems.is_empty() {
+                    eprintln!("The rows that were written since the last checkpoint have not been read.");
+                    return Ok(findings);
+                }
+                eprintln!("None was found, but the latest writes cannot be read until a checkpoint has finished.");
+                borrow().await.context("the latest writes have not been checked")?
             }
         };
-        let read = async |checkpoint| Manifest::read_as_history(&snapshot.store, &transfer.cores, &checkpoint).await;
+        let work = async { Ok(check_cluster(&snapshot.store, &snapshot.checkpoint, transfer).await?) };
+        snapshot.use_for(with_progress("Checking", transfer, work)).await
+    }
+
+    async fn check_held_up(&self, transfer: &ObjectTransfer) -> Result<Findings> {
+        let LentSnapshot { store, checkpoint, .. } = &self.cluster.last_snapshot().await?;
         let work = async {
-            let (mut findings, manifest) = (Findings::default(), read(snapshot.checkpoint.clone()).await?);
-            findings.check_rows(&snapshot.store, &manifest, transfer).await?;
-            let mut seen = manifest.objects();
-            for checkpoint in self.cluster.named_checkpoints().await? {
-                if let Some(manifest) = findings.note(read(checkpoint).await)? {
-                    findings.check_objects(&snapshot.store, &manifest, &mut seen, transfer).await?;
-                }
-            }
+            let mut findings = check_cluster(store, checkpoint, transfer).await?;
+            findings.problems.extend(check_unfinished(store, checkpoint, transfer).await?);
             Ok(findings)
         };
-        snapshot.use_for(with_progress("Checking", transfer, work)).await
+        with_progress("Checking", transfer, work).await
     }
 }
 
 async fn check_backup(place: &str, transfer: &ObjectTransfer) -> Result<Findings> {
     let backup = Backup::new(open_existing(place, &Default::default())?);
-    let findings = with_progress("Checking", transfer, backup.check(transfer)).await?;
-    for number in backup.numbers().await? {
+    let (findings, numbers) = with_progress("Checking", transfer, backup.check(transfer)).await?;
+    for number in numbers {
         if let Ok((_, entry)) = backup.choose(Some(number)).await {
             println!("Snapshot {number} goes up to {entry}.");
         }

@@ -101,14 +101,6 @@ impl ClusterAccess {
             rows => Ok(rows.map_err(explain)?.iter().map(|row| row.get::<_, i64>(0) as u64).collect()),
         }
     }
-
-    /// The checkpoints of the snapshots that users have named, but for those that could expire during a check.
-    pub async fn named_checkpoints(&self) -> Result<Vec<Checkpoint>> {
-        let client = self.connection.connect().await?;
-        let lasts = "expires_at IS NULL OR name IS NOT NULL AND expires_at > now() + INTERVAL '2 hours'";
-        let rows = client.query(&format!("{LISTING} WHERE {lasts}"), &[]).await.map_err(explain)?;
-        Ok(rows.iter().map(checkpoint_in).collect())
-    }
 }
 
 async fn find(client: &Client, name: &str) -> Result<Option<Row>> {

@@ -1,13 +1,13 @@
-//! `silt check`: reads all of a checkpoint, and reports each object that is damaged and each key that has two live rows.
+//! Decodes every row of a manifest, and compares the keys with each other and with the key indexes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{LocalBoxFuture, ready};
 use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
 use silt_core::catalog::{File, Table, Tablet};
-use silt_core::{ChunkId, Error, ErrorKind, HashRange, KeyHash, ObjectName, Result};
+use silt_core::{ChunkId, Error, HashRange, KeyHash, Result};
 use silt_delta::checkpoint::{Manifest, SavedChunk, SavedTablet};
 use silt_fold::rewrite::{SortedBlock, file_run, sorted_block};
 use silt_fold::soundness::{Expected, expected_by};
@@ -15,59 +15,23 @@ use silt_part::index::{Entry, IndexReader};
 use silt_store::Store;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::ObjectTransfer;
+use super::{Findings, ObjectCheck};
 
 /// Tablets are checked together until they have this many rows, each of which takes 16 bytes.
 const ROWS_AT_ONCE: u64 = 32 << 20;
 
-#[derive(Default)]
-pub struct Findings {
-    pub live_rows: u64,
-    pub problems: BTreeSet<String>,
-}
-
-impl Findings {
-    /// Damage is a finding. Any other error ends the check.
-    pub fn note<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
-        match outcome {
-            Err(damage) if damage.kind == ErrorKind::Corrupt => {
-                self.problems.insert(damage.message);
-                Ok(None)
-            }
-            outcome => outcome.map(Some),
-        }
-    }
-
-    /// Verifies the checksums of those of a manifest's objects that are not yet `seen`.
-    pub async fn check_objects(
-        &mut self,
-        store: &Store,
-        manifest: &Manifest,
-        seen: &mut BTreeSet<ObjectName>,
-        transfer: &ObjectTransfer,
-    ) -> Result<()> {
-        let expected = Vec::from_iter(expected_by(manifest).into_iter().filter(|(name, _)| seen.insert(name.clone())));
-        let reads = expected
-            .iter()
-            .map(|(name, it)| (it.size_bytes(), it.read(store, &transfer.cores, name).map(|it| Ok(it.map(drop)))));
-        transfer.run(reads.collect()).await?.into_iter().try_for_each(|outcome| self.note(outcome).map(drop))
-    }
-
-    /// Decodes every row, and compares the keys with each other and with the key indexes. If a tablet was damaged when the manifest
-    /// was written, only its checksums are verified.
-    pub async fn check_rows(&mut self, store: &Store, manifest: &Manifest, transfer: &ObjectTransfer) -> Result<()> {
-        let catalog = &manifest.state.catalog;
-        let (mut rounds, mut rows) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        if catalog.tablets.keys().any(|&id| manifest.tablet(id, store).is_err()) {
-            self.check_objects(store, manifest, &mut BTreeSet::new(), transfer).await?;
-        }
+impl ObjectCheck<'_> {
+    /// It verifies every checksum too. If a tablet was damaged when the manifest was written, it does only that.
+    pub async fn rows(&self, manifest: &Manifest) -> Result<Findings> {
+        let (store, transfer, catalog) = (self.store, self.transfer, &manifest.state.catalog);
+        let (mut findings, mut rounds, mut rows) = (Findings::default(), BTreeMap::<_, Vec<_>>::new(), 0);
         for tablet in catalog.tablets.values() {
             let Ok(saved) = manifest.tablet(tablet.id, store) else { continue };
             let table = &catalog.tables[&tablet.table];
             rounds
                 .entry(rows / ROWS_AT_ONCE)
                 .or_default()
-                .extend(TabletCheck { store, table, tablet, saved, transfer }.steps());
+                .extend(TabletCheck { objects: self, table, tablet, saved }.steps());
             rows +=
                 tablet.files.values().map(|file| u64::from(file.rows)).sum::<u64>() + saved.packed_items_and_bytes().0;
         }
@@ -75,9 +39,9 @@ impl Findings {
         for steps in rounds.into_values() {
             let mut keys = BTreeMap::<_, Vec<_>>::new();
             for (tablet, outcome) in transfer.run_expected(steps).await? {
-                keys.entry(tablet.id).or_default().extend(self.note(outcome)?.into_iter().flatten());
+                keys.entry(tablet.id).or_default().extend(findings.note(outcome)?.into_iter().flatten());
             }
-            self.live_rows += keys.values().map(|keys| keys.len() as u64).sum::<u64>();
+            findings.live_rows += keys.values().map(|keys| keys.len() as u64).sum::<u64>();
             let count_repeats = |(tablet, mut keys): (_, Vec<u128>)| {
                 transfer.cores.background(move || {
                     keys.sort_unstable();
@@ -86,23 +50,24 @@ impl Findings {
             };
             for (tablet, repeats) in futures::future::join_all(keys.into_iter().map(count_repeats)).await {
                 let table = &catalog.tables[&catalog.tablets[&tablet].table].name;
-                self.problems
+                findings
+                    .problems
                     .extend((repeats > 0).then(|| {
                         format!("{repeats} live rows of {table} have the key of another, in tablet {tablet}")
                     }));
             }
         }
-        Ok(())
+        findings.problems.extend(self.damage_among(expected_by(manifest)).await?);
+        Ok(findings)
     }
 }
 
 #[derive(Clone, Copy)]
 struct TabletCheck<'a> {
-    store: &'a Store,
+    objects: &'a ObjectCheck<'a>,
     table: &'a Table,
     tablet: &'a Tablet,
     saved: SavedTablet<'a>,
-    transfer: &'a ObjectTransfer,
 }
 
 /// Reads one part, and gives a digest of the key of each live row.
@@ -123,10 +88,11 @@ impl<'a> TabletCheck<'a> {
     }
 
     async fn chunk(self, id: ChunkId) -> Result<Vec<u128>> {
-        let SavedChunk { columns, vectors, rows, dead } = self.saved.chunk(id, &self.transfer.cores).await?;
+        let SavedChunk { columns, vectors, rows, dead } = self.saved.chunk(id, &self.objects.transfer.cores).await?;
         let (schema, hashes) = (self.table.schema.clone(), self.tablet.hashes);
         let digest = move || digests(&sorted_block(&schema, &columns, vectors, 0..rows, &dead)?, hashes);
-        self.transfer
+        self.objects
+            .transfer
             .cores
             .background(digest)
             .await
@@ -134,18 +100,21 @@ impl<'a> TabletCheck<'a> {
     }
 
     async fn file(self, file: &File) -> Result<Vec<u128>> {
-        let (store, cores, hashes) = (self.store, &self.transfer.cores, self.tablet.hashes);
+        let (cores, hashes) = (&self.objects.transfer.cores, self.tablet.hashes);
         let dead = self.saved.dead_in(file).await?;
         let mut keys = Vec::new();
         if let Some(footer) = &file.footer {
+            // The rows need neither a dropped column nor a block that is all dead, but a snapshot may.
+            let expected = Expected::Parquet { footer: footer.bytes.clone(), checksum: file.footer_checksum };
+            let store = Store::in_memory();
+            store.put(&footer.object, self.objects.read(&footer.object, &Arc::new(expected)).await?).await?;
             let reading = async {
-                let run =
-                    file_run(store.clone(), cores.clone(), self.table.schema.clone(), file, ready(Ok(dead.clone())));
+                let run = file_run(store, cores.clone(), self.table.schema.clone(), file, ready(Ok(dead.clone())));
                 run.await?.inputs.and_then(|block| cores.background(move || digests(&block, hashes))).try_concat().await
             };
             keys = reading.await.map_err(|error| error.context(&footer.object))?;
         }
-        let index = Arc::new(Expected::Index(file.index.clone())).read(store, cores, &file.index.object).await?;
+        let index = self.objects.read(&file.index.object, &Arc::new(Expected::Index(file.index.clone()))).await?;
         let compare = move || {
             let mut sum = keys.iter().fold(0_u128, |sum, &key| sum.wrapping_add(key));
             IndexReader::from_bytes(index)?.for_each(|key, entry| {
