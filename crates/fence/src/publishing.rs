@@ -3,11 +3,11 @@
 //! No other crate proposes these commands, which `tests/repository` checks. A bulk load is published by its transaction's commit,
 //! so there it is the write set that asks for the [`Confirmed`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use silt_core::catalog::{Checkpoint, File, JobOutput};
-use silt_core::{JobId, Lsn, ObjectName, Result};
+use silt_core::{JobId, Lsn, ObjectName, Result, TableId};
 use silt_delta::checkpoint::Manifest;
 use silt_log::{HistoryCommand, Maintenance};
 
@@ -51,13 +51,18 @@ impl Fence {
         self.log.propose(Maintenance::SavePin { saved, open_checkpoint: open.lsn }).await.map(drop)
     }
 
-    /// Confirms and records the manifest of some departed tables, and the packs that were written for it.
-    pub async fn save_departed(&self, saved: Checkpoint, manifest: &Manifest) -> Result<()> {
+    /// Confirms and records the manifest of some departed tables, and the packs that were written for it. It carries the `damaged` ones.
+    pub async fn save_departed(
+        &self,
+        saved: Checkpoint,
+        manifest: &Manifest,
+        damaged: BTreeMap<TableId, String>,
+    ) -> Result<()> {
         let is_own = |name: &&ObjectName| name.publisher() == saved.manifest.publisher();
         let own = BTreeSet::from_iter(manifest.packs().filter(is_own).chain([&saved.manifest]).cloned());
         self.confirm_as_leader(&Vec::from_iter(own)).await?;
         let tables = manifest.state.catalog.tables.keys().copied().collect();
-        self.log.propose(Maintenance::History(HistoryCommand::SaveDeparted { saved, tables })).await.map(drop)
+        self.log.propose(Maintenance::History(HistoryCommand::SaveDeparted { saved, tables, damaged })).await.map(drop)
     }
 
     /// Lets the log be truncated. Returns the LSN of the entry that does so.

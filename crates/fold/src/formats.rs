@@ -4,7 +4,7 @@ use silt_core::change::Batch;
 use silt_formats::Record;
 
 use crate::load::{FindDuplicates, FindOldKey, RemoveDuplicates, SEGMENT, WriteFiles};
-use crate::runner::{HasJob, RemakeObjects, RunJob, VerifyObjects};
+use crate::runner::{HasJob, RemakeObjects, RunJob, SettleTablet, VerifyObjects};
 
 #[test]
 fn fold_messages() {
@@ -13,6 +13,7 @@ fn fold_messages() {
         .request::<HasJob>()
         .request::<RemakeObjects>()
         .request::<VerifyObjects>()
+        .request::<SettleTablet>()
         .request::<WriteFiles>()
         .request::<FindDuplicates>()
         .request::<RemoveDuplicates>()

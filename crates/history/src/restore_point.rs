@@ -120,7 +120,7 @@ pub(crate) async fn find_departed(
         let there =
             history.unsaved().filter(|(_, it)| it.tablets.iter().all(|tablet| found.tablets.contains_key(&tablet.id)));
         let tables = there.map(|(departed, _)| departed.stand_in).collect();
-        history.apply(checkpoint.lsn, &HistoryEdit::SaveDeparted { saved, tables });
+        history.apply(checkpoint.lsn, &HistoryEdit::SaveDeparted { saved, tables, damaged: BTreeMap::new() });
     }
     Ok(())
 }

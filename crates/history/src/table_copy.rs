@@ -4,6 +4,7 @@
 //! base files ─────────────────────────▶ the same objects, under new ids
 //! their bitmaps and later tombstones ─▶ new bitmaps, since a bitmap names its file
 //! chunks and markers, from the packs ─▶ new files, as a fold would write them
+//! a damaged tablet's saved log ───────▶ first to packs, by a delta node
 //! ```
 //!
 //! The result is published as a bulk load's is. The ids must be new because caches know a file's tombstones by its id, and from here
@@ -16,7 +17,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use silt_core::catalog::{Bitmap, Checkpoint, File, Table, TableCopy, Tablet};
 use silt_core::object::Publisher;
 use silt_core::{Error, Extent, FileId, JobId, ObjectName, PartId, Result, TableId};
-use silt_delta::checkpoint::{Manifest, SavedChunk, SavedTablet};
+use silt_delta::checkpoint::{Manifest, SavedChunk, SavedTablet, SettledTablet};
 use silt_fence::{Confirmed, LoadFiles};
 use silt_fold::Context;
 use silt_fold::load::TableLoader;
@@ -113,7 +114,11 @@ impl Copier<'_> {
 
     /// The tablet's shared files, numbered from `first_serial`, and its new ones, which are yet to be numbered.
     async fn copy(self, tablet: &Tablet, first_serial: u32) -> Result<(Vec<File>, Vec<Arc<File>>)> {
-        let saved = self.manifest.tablet(tablet.id, &self.loader.context.store)?;
+        let (store, settled) = (&self.loader.context.store, self.settle(tablet).await?);
+        let saved = match &settled {
+            Some(settled) => settled.saved(store),
+            None => self.manifest.tablet(tablet.id, store)?,
+        };
         let (items, packed_bytes) = saved.packed_items_and_bytes();
         let bitmap_bytes: u64 = tablet.files.values().take(BITMAPS_PER_OBJECT).map(|it| u64::from(it.rows) / 4).sum();
         let memory_bytes = items * MEMORY_PER_ITEM + packed_bytes * MEMORY_PER_PACKED_BYTE + bitmap_bytes;
@@ -129,6 +134,12 @@ impl Copier<'_> {
         self.open.note_progress(|it| it.tasks_done += 1);
         silt_host::stall::note_progress();
         Ok(files)
+    }
+
+    /// Nothing, unless the tablet was damaged when the manifest was written.
+    async fn settle(self, tablet: &Tablet) -> Result<Option<SettledTablet>> {
+        let Some(carried) = self.manifest.carried(tablet.id) else { return Ok(None) };
+        self.loader.settle(self.open, carried).await.map(Some)
     }
 
     async fn share(self, saved: SavedTablet<'_>, files: &[&Arc<File>], first_serial: u32) -> Result<Vec<File>> {

@@ -3,7 +3,7 @@
 //! The state machine checks every command against the current catalog, so a proposer that is stale, duplicated or long
 //! paused can do no harm. A command that is refused fails with SQLSTATE `55000`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -166,6 +166,9 @@ pub enum HistoryCommand {
     SaveDeparted {
         saved: Checkpoint,
         tables: BTreeSet<TableId>,
+        /// Those of them that it has only as steps of the log, each with the reason.
+        #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
+        damaged: BTreeMap<TableId, String>,
     },
     /// Says that the table's files have no erased rows any more, and asks for a checkpoint that has none either.
     NoteVacuum(TableId),
@@ -173,7 +176,7 @@ pub enum HistoryCommand {
     NoteBackup {
         name: String,
     },
-    /// Lets checkpoints finish without the departed tables that have these stand-ins, unless they have been saved.
+    /// Lets checkpoints finish without the departed tables that have these stand-ins, unless their rows have been saved.
     GiveUp {
         tables: BTreeSet<TableId>,
         why: String,

@@ -41,6 +41,9 @@ pub struct DepartedTable {
     #[serde(deserialize_with = "crate::version::since::<17, _, _>")]
     pub borrowed: BTreeMap<ColumnId, ColumnNumbering>,
     pub rows: DepartedRows,
+    /// What the store lacked when a checkpoint tried to save its rows. If it is saved all the same, that is as steps of the log.
+    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+    pub damage: Option<String>,
     /// The steady time of the first checkpoint after it, once that has finished.
     pub passed: Option<UnixMillis>,
 }
@@ -72,9 +75,6 @@ pub struct UnsavedTable {
     pub tablets: Vec<Arc<Tablet>>,
     acl: Acl,
     annotations: Option<Arc<Annotations>>,
-    /// What the store lacked when a checkpoint last tried to save it.
-    #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
-    pub damage: Option<String>,
 }
 
 impl DepartedTable {
@@ -87,9 +87,9 @@ impl DepartedTable {
         if let DepartedRows::Saved(saved) = &self.rows { Some(saved) } else { None }
     }
 
-    pub(super) fn with_damage(&self, damage: &str) -> Option<Self> {
-        let unsaved = UnsavedTable { damage: Some(damage.to_owned()), ..self.unsaved()?.clone() };
-        Some(Self { rows: DepartedRows::Unsaved(Arc::new(unsaved)), ..self.clone() })
+    /// Whether no manifest has its last rows, although they are not lost. An operator may give such a table up.
+    pub fn lacks_saved_rows(&self) -> bool {
+        self.unsaved().is_some() || (self.saved().is_some() && self.damage.is_some())
     }
 
     pub fn unsaved(&self) -> Option<&UnsavedTable> {
@@ -111,6 +111,20 @@ impl Catalog {
         self.has_history(table) && self.tablets_of(table).any(|tablet| tablet.born < lsn)
     }
 
+    /// The name by which it would be brought back. A table that was truncated may have been dropped since.
+    pub fn name_of_departed<'a>(&'a self, departure: &'a Departure) -> Option<&'a RelationName> {
+        let dropped_as = |id| {
+            self.history.departed.iter().find_map(|(key, departed)| match key {
+                Departure::Dropped(name) if departed.table == id => Some(name),
+                _ => None,
+            })
+        };
+        match *departure {
+            Departure::Dropped(ref name) => Some(name),
+            Departure::Truncated(id) => self.tables.get(&id).map(|table| &table.name).or_else(|| dropped_as(id)),
+        }
+    }
+
     /// Call it before the table's tablets are removed.
     pub(super) fn note_departure(&mut self, at: Lsn, id: TableId, departure: Departure) {
         if self.would_keep(at, &self.tables[&id]) {
@@ -129,7 +143,7 @@ impl Catalog {
         let owner = acl.owner;
         let identity = table.lineage.identity;
         let (counters, borrowed) = (self.counters_of(&table), self.borrowed_by(&table));
-        let rows = DepartedRows::Unsaved(Arc::new(UnsavedTable { table, tablets, acl, annotations, damage: None }));
+        let rows = DepartedRows::Unsaved(Arc::new(UnsavedTable { table, tablets, acl, annotations }));
         DepartedTable {
             at,
             table: id,
@@ -140,6 +154,7 @@ impl Catalog {
             counters,
             borrowed,
             rows,
+            damage: None,
             passed: None,
         }
     }

@@ -118,6 +118,9 @@ pub enum HistoryEdit {
     SaveDeparted {
         saved: Checkpoint,
         tables: BTreeSet<TableId>,
+        /// Those of them that it has only as steps of the log, each with the reason.
+        #[serde(deserialize_with = "crate::version::since::<18, _, _>")]
+        damaged: BTreeMap<TableId, String>,
     },
     NoteVacuum(TableId),
     NoteBackup(UnixMillis),
@@ -125,7 +128,7 @@ pub enum HistoryEdit {
         key: Departure,
         to: Option<Arc<DepartedTable>>,
     },
-    /// The unsaved tables with these stand-ins will never be saved.
+    /// The tables with these stand-ins will never be brought back, if they [lack saved rows](DepartedTable::lacks_saved_rows).
     GiveUp {
         tables: BTreeSet<TableId>,
         why: String,
@@ -252,17 +255,19 @@ impl KeptHistory {
                 self.names.extend(to.map(|to| (name.clone(), to)));
             }
             HistoryEdit::NoteMarked(checkpoint) => self.marked = *checkpoint,
-            HistoryEdit::SaveDeparted { saved, tables } => self.change_departed(|departed| {
+            HistoryEdit::SaveDeparted { saved, tables, damaged } => self.change_departed(|departed| {
                 let is_saved = departed.unsaved().is_some() && tables.contains(&departed.stand_in);
-                is_saved.then(|| DepartedTable { rows: DepartedRows::Saved(saved.clone()), ..departed.clone() })
+                let damage = damaged.get(&departed.stand_in).cloned();
+                is_saved.then(|| DepartedTable { rows: DepartedRows::Saved(saved.clone()), damage, ..departed.clone() })
             }),
             HistoryEdit::GiveUp { tables, why } => self.change_departed(|departed| {
-                let is_given_up = departed.unsaved().is_some() && tables.contains(&departed.stand_in);
+                let is_given_up = departed.lacks_saved_rows() && tables.contains(&departed.stand_in);
                 is_given_up.then(|| DepartedTable { rows: DepartedRows::GivenUp(why.clone()), ..departed.clone() })
             }),
-            HistoryEdit::NoteDamage { table, damage } => {
-                self.change_departed(|it| if it.stand_in == *table { it.with_damage(damage) } else { None });
-            }
+            HistoryEdit::NoteDamage { table, damage } => self.change_departed(|departed| {
+                let is_meant = departed.unsaved().is_some() && departed.stand_in == *table;
+                is_meant.then(|| DepartedTable { damage: Some(damage.clone()), ..departed.clone() })
+            }),
             HistoryEdit::SetDeparted { key, to } => {
                 self.departed.remove(key);
                 self.departed.extend(to.clone().map(|to| (key.clone(), to)));

@@ -10,6 +10,8 @@
 //! manifest 40    header and spans at 40                      the object is back
 //! ```
 //!
+//! A tablet whose table has been dropped or truncated is carried once, in the manifest of departed tables.
+//!
 //! The log is read twice. Only its end shows which stagings commit to these tables, and which tablets are their ancestors.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -108,7 +110,9 @@ impl Carrier<'_> {
             None => BTreeMap::new(),
         };
         let first = self.log.catalog_at(self.last_lsn()).await?;
-        let by_table = damaged.keys().copied().into_group_map_by(|id| catalog.tablets[id].table);
+        let departed = catalog.history.unsaved_tablets();
+        let table_of = |id: &TabletId| catalog.tablets.get(id).unwrap_or_else(|| departed[id].1).table;
+        let by_table = damaged.keys().copied().into_group_map_by(table_of);
         let survey = self.survey(&first, by_table.keys().copied().collect()).await?;
         let mut logs = BTreeMap::new();
         for (table, tablets) in by_table {
@@ -121,7 +125,7 @@ impl Carrier<'_> {
 
         let mut carried = BTreeMap::new();
         for (id, damage) in damaged {
-            let (root, new) = (survey.root(id), &logs[&catalog.tablets[&id].table]);
+            let (root, new) = (survey.root(id), &logs[&table_of(&id)]);
             self.repack(last.entry(root).or_default()).await?;
             let mut stored = last[&root].clone();
             let touched = survey.ancestry(id).filter_map(|id| new.touched.get(&id)).collect_vec();

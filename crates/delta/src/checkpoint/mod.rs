@@ -13,6 +13,7 @@
 //! tables that have been dropped or truncated since the last checkpoint. [`SavedTablet`] reads a manifest without a delta node.
 
 mod carried;
+mod departed;
 #[cfg(test)]
 mod fuzz;
 pub(crate) mod pack;
@@ -24,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, Checkpoint, File, MemberState};
+use silt_core::catalog::{Catalog, Checkpoint, File};
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
 use silt_core::version::DATA_VERSION;
@@ -35,8 +36,9 @@ use silt_store::Store;
 
 pub use self::carried::CarriedTablets;
 use self::carried::Carrier;
+pub use self::departed::DepartedPacks;
 use self::pack::Pack;
-pub use self::saved::{SavedChunk, SavedSpan, SavedTablet};
+pub use self::saved::{CarriedTablet, SavedChunk, SavedSpan, SavedTablet, SettledTablet};
 use self::saved_log::SavedLog;
 use self::spans::PackSpan;
 use crate::DeltaClient;
@@ -71,54 +73,7 @@ fn pack_for(CheckpointState { lsn, catalog, .. }: &CheckpointState) -> Pack {
     Pack { open_checkpoint: *lsn, others, repack_before: catalog.history.vacuumed_at, has_departed: false }
 }
 
-pub struct WrittenDeparted {
-    /// The manifest of those that could be saved, if any.
-    pub saved: Option<(Checkpoint, Arc<Manifest>)>,
-    /// Why each of the others could not, by its stand-in. The error is `Corrupt` only if the store lacks what the table needs.
-    pub failures: BTreeMap<TableId, Error>,
-}
-
-/// The same for the tables that departed before the open checkpoint, and are not yet saved.
-pub async fn write_departed(
-    delta: &DeltaClient,
-    store: &Store,
-    latest: &Catalog,
-    open: &CheckpointState,
-) -> Result<WrittenDeparted> {
-    let unsaved = || open.catalog.history.unsaved().map(|(departed, _)| departed);
-    let all = open.catalog.of_departed(unsaved());
-    let running = latest.members.clone().into_iter().filter(|(_, member)| member.state != MemberState::Down);
-    let replicas = Catalog { members: running.collect(), ..all.clone() };
-    // A tablet that a catalog lacks is asked of every delta node. Those that were not its replicas must replay it.
-    let anyone = Catalog { tablets: Default::default(), ..replicas.clone() };
-    let pack = Pack { has_departed: true, ..pack_for(open) };
-    let (mut tablets, mut failures) = (BTreeMap::new(), BTreeMap::new());
-    for asked in [replicas, anyone] {
-        let lacking = all.tablets.keys().filter(|id| !tablets.contains_key(*id));
-        let questions = Vec::from_iter(lacking.map(|&id| (id, pack.clone())));
-        let answers = delta.replicas.ask(&asked, open.lsn, false, &questions).await;
-        failures.clear();
-        for ((id, _), answer) in questions.into_iter().zip(answers) {
-            match answer {
-                Ok(stored) => drop(tablets.insert(id, stored)),
-                Err(error) => drop(failures.insert(all.tablets[&id].table, error)),
-            }
-        }
-    }
-    let catalog = Arc::new(open.catalog.of_departed(unsaved().filter(|it| !failures.contains_key(&it.stand_in))));
-    if catalog.tables.is_empty() {
-        return Ok(WrittenDeparted { saved: None, failures });
-    }
-    tablets.retain(|id, _| catalog.tablets.contains_key(id));
-    let manifest = Arc::new(Manifest {
-        version: DATA_VERSION,
-        state: CheckpointState { catalog, sources: Vec::new(), emptied: Vec::new(), ..*open },
-        tablets,
-    });
-    Ok(WrittenDeparted { saved: Some((put(delta, store, manifest.clone(), open.lsn).await?, manifest)), failures })
-}
-
-/// The same for a pin, while a later checkpoint is open. The caller then proposes `SavePin`.
+/// Writes the manifest of a pin, while a later checkpoint is open. The caller then proposes `SavePin`.
 ///
 /// It shares what it can with `others`, each of which must be the last checkpoint, or have been written for this
 /// checkpoint.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::File;
-use silt_core::{ChunkId, ColumnId, ColumnType, Error, ErrorKind, Extent, PartId, Result, TabletId};
+use silt_core::catalog::{File, Table, Tablet};
+use silt_core::{ChunkId, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, PartId, Result, TabletId};
 use silt_host::Cores;
 use silt_part::{DeleteBitmap, Vector};
 use silt_store::Store;
@@ -29,6 +29,35 @@ pub struct SavedChunk {
     pub vectors: Vec<Vector>,
     pub rows: u32,
     pub dead: RoaringBitmap,
+}
+
+/// All that a manifest has of a tablet that it [carries](super::carried).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CarriedTablet {
+    pub(crate) at: Lsn,
+    pub(crate) table: Arc<Table>,
+    pub(crate) entry: Arc<Tablet>,
+    pub(crate) stored: StoredTablet,
+}
+
+impl CarriedTablet {
+    /// About how much must be read to settle it.
+    pub fn input_bytes(&self) -> u64 {
+        self.stored.packed_bytes() + self.entry.index_bytes()
+    }
+}
+
+/// The same tablet in new packs, with its steps of the log applied.
+#[derive(Serialize, Deserialize)]
+pub struct SettledTablet {
+    pub(crate) id: TabletId,
+    pub(crate) stored: StoredTablet,
+}
+
+impl SettledTablet {
+    pub fn saved<'a>(&'a self, store: &'a Store) -> SavedTablet<'a> {
+        SavedTablet { id: self.id, stored: &self.stored, store }
+    }
 }
 
 /// Some bytes of a pack that a manifest relies on.
@@ -55,7 +84,19 @@ impl Manifest {
         let stored = &self.tablets[&id];
         let Some(log) = &stored.log else { return Ok(SavedTablet { id, stored, store }) };
         let message = format!("the table was damaged when that snapshot was taken: {}", log.damage);
-        Err(Error::corrupt(message).with_hint("Once the object is back, silt.as_of can read the table there."))
+        Err(Error::corrupt(message))
+    }
+
+    /// Such a tablet, for a delta node to settle.
+    pub fn carried(&self, id: TabletId) -> Option<CarriedTablet> {
+        let (stored, catalog) = (self.tablets.get(&id).filter(|stored| stored.log.is_some())?, &self.state.catalog);
+        let entry = catalog.tablets[&id].clone();
+        Some(CarriedTablet {
+            at: self.state.lsn,
+            table: catalog.tables[&entry.table].clone(),
+            entry,
+            stored: stored.clone(),
+        })
     }
 
     pub fn spans(&self) -> impl Iterator<Item = SavedSpan> {

@@ -33,6 +33,7 @@ mod rest;
 mod restore;
 mod saved_steps;
 mod serve;
+mod settling;
 mod spill;
 pub(crate) mod staged;
 mod store_link;
@@ -48,7 +49,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use silt_core::catalog::{self, Catalog, Member, MemberState};
-use silt_core::{Epoch, Error, Lsn, NodeName, Result, TabletId};
+use silt_core::{Epoch, Error, JobId, Lsn, NodeName, Result, TabletId};
 use silt_host::rpc::Routes;
 use silt_host::{Host, watch};
 use silt_log::{DeltaReport, Feed, FilteredFeed, LogClient, Report};
@@ -72,6 +73,7 @@ use self::staged::StagedBatches;
 use self::watched_disk::DiskCalls;
 pub use self::workers::FOREGROUND_THREADS;
 use self::workers::Workers;
+use crate::checkpoint::{CarriedTablet, SettledTablet};
 use crate::settings::RETRY_INTERVAL;
 use crate::tablet::{DeltaTablet, Found, Slice};
 use crate::{DeltaSettings, Want};
@@ -208,6 +210,11 @@ impl DeltaNode {
     pub async fn replay(&self, log: &impl LogFeed, tablets: &[Arc<catalog::Tablet>]) -> Result<Replay> {
         let end = log.end().await?;
         Replay::start(&self.0, log, tablets, log.catalog().checkpoint.as_ref(), end).await
+    }
+
+    /// Applies the saved log of a carried tablet, and writes the result in packs of this load.
+    pub async fn settle(&self, log: &impl LogFeed, carried: CarriedTablet, load: JobId) -> Result<SettledTablet> {
+        settling::settle(&self.0, log, carried, load).await
     }
 
     pub fn job_memory_bytes(&self) -> u64 {

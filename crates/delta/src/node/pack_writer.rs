@@ -58,14 +58,36 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
             manifests.iter().zip(&others).filter_map(|(bytes, other)| Manifest::decode(bytes.as_ref()?, other).ok());
         plan(checkpoint_lsn, is_pin, mailboxes, &Vec::from_iter(others), repack_before)
     });
-    let (mut answers, planned) = planning.await;
+    let (answers, planned) = planning.await;
+    write_planned(node, checkpoint_lsn, Publisher::Checkpoint { lsn: open_checkpoint }, answers, planned).await
+}
 
+/// Writes all of one tablet's image at `at`, and inherits nothing.
+pub async fn write_whole(
+    node: Arc<DeltaState>,
+    mailbox: Arc<Mailbox>,
+    at: Lsn,
+    publisher: Publisher,
+) -> Result<StoredTablet> {
+    let (answers, planned) =
+        node.host.cores.foreground(move || plan(at, false, vec![Ok(mailbox)], &[], Lsn::ZERO)).await;
+    write_planned(node, at, publisher, answers, planned).await?.remove(0)
+}
+
+/// Adds the spans that it writes to the `answers`.
+async fn write_planned(
+    node: Arc<DeltaState>,
+    checkpoint_lsn: Lsn,
+    publisher: Publisher,
+    mut answers: Vec<Result<StoredTablet>>,
+    planned: VecDeque<Planned>,
+) -> Result<Vec<Result<StoredTablet>>> {
     let attempt = node.host.random.next_u64();
     let packs = stream::try_unfold((node, 0, planned), move |(node, serial, mut planned)| async move {
         if planned.is_empty() {
             return Ok::<_, Error>(None);
         }
-        let name = ObjectName::new(node.epoch, Publisher::Checkpoint { lsn: open_checkpoint }, attempt, serial, "pack");
+        let name = ObjectName::new(node.epoch, publisher, attempt, serial, "pack");
         let pack_bytes = node.settings.pack_bytes;
         let (pack, planned) =
             node.host.cores.foreground(move || (fill(checkpoint_lsn, &mut planned, pack_bytes), planned)).await;

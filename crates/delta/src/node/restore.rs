@@ -86,14 +86,14 @@ pub async fn restore(
 }
 
 #[derive(Clone, Copy)]
-struct RestoreTerms {
-    purpose: Purpose,
-    needs_keys: bool,
-    checkpoint_lsn: Lsn,
+pub struct RestoreTerms {
+    pub purpose: Purpose,
+    pub needs_keys: bool,
+    pub checkpoint_lsn: Lsn,
 }
 
 /// Restores a tablet as it was before it was damaged, and applies what the checkpoints since have saved of the log.
-async fn restore_carried(
+pub async fn restore_carried(
     node: &Arc<DeltaState>,
     log: &impl LogFeed,
     catalog: &Catalog,

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use silt_core::catalog::{BulkLoad, Catalog, File, Load, MemberState, Table};
+use silt_core::catalog::{BulkLoad, Catalog, File, Load, MemberState, Role, Table};
 use silt_core::{Error, ErrorKind, FileId, HashRange, NodeName, Result, Schema};
+use silt_delta::checkpoint::{CarriedTablet, SettledTablet};
 use silt_fence::{Confirmed, LoadFiles};
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot, open_load};
 
@@ -19,6 +20,7 @@ use super::tasks::TableLoader;
 use super::write::{self, WriteFiles};
 use crate::plan::split;
 use crate::rewrite::OutputShape;
+use crate::runner::SettleTablet;
 
 /// How many files one entry of the log announces.
 const FILES_PER_ANNOUNCEMENT: usize = 256;
@@ -98,6 +100,27 @@ impl TableLoader {
             self.check_can_append(open, &files).await?;
         }
         self.announce(open, files).await
+    }
+
+    /// Has some delta node apply the saved log of a tablet that a copy needs.
+    pub async fn settle(&self, open: &OpenLoad, carried: CarriedTablet) -> Result<SettledTablet> {
+        let crate::Context { log, host, settings, .. } = &self.context;
+        let (input_bytes, first_turn) = (carried.input_bytes(), host.random.next_u64() as u32 as usize);
+        let (request, mut failures) = (SettleTablet { load: open.load.id, carried }, 0);
+        loop {
+            let catalog = log.latest().catalog;
+            let runners = catalog.members_with(Role::Delta).filter(|it| it.state != MemberState::Down).collect_vec();
+            let runner = runners.get((first_turn + failures as usize) % runners.len().max(1));
+            let runner = runner.ok_or_else(|| Error::retry("no delta node is running; nothing was written"))?;
+            let call = host.rpc.call(&runner.rpc, &request, self.time_allowed(input_bytes, failures));
+            match self.unless_lost(runner, async { Ok(call.await?) }).await {
+                Err(error) if error.is_retry() && failures + 1 < self.settings.max_task_attempts => {
+                    tokio::time::sleep(settings.scheduler_interval * (1 << failures.min(6))).await;
+                    failures += 1;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Tells the log of all the files of a bulk load or a copy, and returns once it is ready to commit.

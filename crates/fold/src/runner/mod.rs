@@ -9,6 +9,7 @@ mod handover;
 mod input;
 mod memory;
 mod remaking;
+mod settling;
 mod verification;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use silt_log::Maintenance;
 use self::input::JobReader;
 use self::memory::JobMemory;
 pub(crate) use self::remaking::{RemakeObjects, missing};
+pub(crate) use self::settling::SettleTablet;
 pub(crate) use self::verification::VerifyObjects;
 use crate::Context;
 use crate::rewrite::{OutputShape, Rewrite};
@@ -87,6 +89,7 @@ pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
         ..context.clone()
     };
     routes.on(&(context.clone(), memory.clone()), remaking::remake);
+    routes.on(&(context.clone(), memory.clone()), settling::settle);
     routes.on(&(context, jobs, memory), run);
 }
 

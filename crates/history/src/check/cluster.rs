@@ -127,12 +127,10 @@ fn past_manifests(catalog: &Catalog) -> Vec<PastManifest> {
     }
     for (departure, departed) in &history.departed {
         let Some(saved) = departed.saved() else { continue };
-        let described = match departure {
-            Departure::Dropped(name) => format!("the dropped table {name}"),
-            Departure::Truncated(id) => match catalog.tables.get(id) {
-                Some(table) => format!("{} before its truncation", table.name),
-                None => "a truncated table".to_owned(),
-            },
+        let described = match (departure, catalog.name_of_departed(departure)) {
+            (Departure::Dropped(name), _) => format!("the dropped table {name}"),
+            (Departure::Truncated(_), Some(name)) => format!("{name} before its truncation"),
+            (Departure::Truncated(_), None) => "a truncated table".to_owned(),
         };
         let past = all
             .entry(&saved.manifest)

@@ -51,9 +51,9 @@ impl StateMachine {
                 require(self.catalog.history.kept_by(find(&name)?).is_none(), "that snapshot has been taken")?;
                 HistoryEdit::SetName { name, to: None }
             }
-            HistoryCommand::SaveDeparted { saved, tables } => {
+            HistoryCommand::SaveDeparted { saved, tables, damaged } => {
                 require(self.catalog.open_checkpoint == Some(saved.lsn), "that checkpoint is not the open one")?;
-                HistoryEdit::SaveDeparted { saved, tables }
+                HistoryEdit::SaveDeparted { saved, tables, damaged }
             }
             HistoryCommand::GiveUp { tables, why } => HistoryEdit::GiveUp { tables, why },
             HistoryCommand::NoteDamage { table, damage } => HistoryEdit::NoteDamage { table, damage },

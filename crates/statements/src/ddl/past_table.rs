@@ -377,7 +377,7 @@ impl PastStatement<'_> {
         let context = &self.loader.context;
         tokio::time::sleep(4 * context.settings.reply_timeout).await;
         let damage =
-            |catalog: &Catalog| catalog.history.unsaved().find(|(it, _)| it.stand_in == stand_in)?.1.damage.clone();
+            |catalog: &Catalog| catalog.history.unsaved().find(|(it, _)| it.stand_in == stand_in)?.0.damage.clone();
         let catalog = snapshots::until_checkpoint(&context.log, |it| damage(it).is_some()).await?;
         Ok(damage(&catalog).unwrap_or_default())
     }

@@ -130,9 +130,11 @@ pub(super) async fn perform(
         }
         SnapshotRequest::NoteBackup(command) => (propose(command).await, None),
         SnapshotRequest::DropUnsaved => {
-            let tables = catalog.history.unsaved().map(|(departed, _)| departed.stand_in).collect();
+            let given_up = || catalog.history.departed.iter().filter(|(_, departed)| departed.lacks_saved_rows());
+            let tables = given_up().map(|(_, departed)| departed.stand_in).collect();
             propose(HistoryCommand::GiveUp { tables, why: format!("{verb} gave them up") }).await?;
-            let names = catalog.history.unsaved().map(|(_, unsaved)| format!("\"{}\"", unsaved.table.name));
+            let names = given_up().filter_map(|(departure, _)| catalog.name_of_departed(departure));
+            let names = names.map(|name| format!("\"{name}\""));
             let names = Some(names.unique().join(", ")).filter(|names| !names.is_empty());
             let notice =
                 names.map(|names| format!("the last drop or truncation of these can no longer be undone: {names}"));
