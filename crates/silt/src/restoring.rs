@@ -12,7 +12,7 @@ use crate::progress::with_progress;
 /// Opens a store that is only to be read, and so makes no folder.
 pub fn open_existing(place: &str, variables: &BTreeMap<String, String>) -> Result<Store> {
     ensure!(place.contains("://") || std::path::Path::new(place).is_dir(), "there is no folder {place}");
-    Ok(Store::open_with(place, variables)?)
+    Ok(Store::open_with(place, variables)?.for_transfers())
 }
 
 /// Copies a snapshot of a backup to an empty store, in which the next blank log nodes then found a cluster.
@@ -23,7 +23,12 @@ pub async fn fill_store(backup: Store, snapshot: Option<u64>, store: &Store) -> 
     if entry.is_of_a_successor() {
         println!("  It is of a cluster that was restored or copied from the one that made the earlier snapshots.");
     }
-    Ok(with_progress("Copying", &transfer, backup.restore(&entry, store, &Random::from_os(), &transfer)).await?)
+    Ok(with_progress(
+        "Copying",
+        &transfer,
+        backup.restore(&entry, &store.for_transfers(), &Random::from_os(), &transfer),
+    )
+    .await?)
 }
 
 pub fn describe(what: &str, point: &RestorePoint) {

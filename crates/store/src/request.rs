@@ -8,6 +8,7 @@
 //!
 //! So every request must be idempotent, even while an earlier attempt is still on its way.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -16,6 +17,7 @@ use metrics::{counter, histogram};
 use parking_lot::Mutex;
 use silt_core::{Error, Result};
 use silt_host::Random;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::StoreSettings;
@@ -51,6 +53,8 @@ pub(crate) struct StoreRequest {
     pub priority: Priority,
     /// Whether it first waits for room in a [`TransferWindow`].
     pub is_windowed: bool,
+    /// Whether its deadline counts from the last answer to any request.
+    pub is_patient: bool,
 }
 
 /// Why an attempt failed, by what to do next.
@@ -98,6 +102,7 @@ pub(crate) struct RequestSender {
     downloads: TransferWindow,
     uploads: TransferWindow,
     hedging: Mutex<Hedging>,
+    answers: AtomicU64,
     random: Random,
 }
 
@@ -111,6 +116,7 @@ impl RequestSender {
             downloads: TransferWindow::new(),
             uploads: TransferWindow::new(),
             hedging: Mutex::new(Hedging::new(settings.max_hedge_percent)),
+            answers: AtomicU64::new(0),
             settings,
             random,
         }
@@ -161,11 +167,22 @@ impl RequestSender {
                 backoff = LONGEST_BACKOFF.min(backoff * 2);
             }
         };
-        let outcome = timeout(self.time_allowed(self.settings.request_timeout, request), keep_trying).await;
+        let outcome = self.within_deadline(request, keep_trying).await;
         outcome.unwrap_or_else(|_| {
             counter!("silt_store_timeouts_total", "kind" => request.kind).increment(1);
             Err(Error::retry(format!("the object store is away: {last_failure}")))
         })
+    }
+
+    async fn within_deadline<T>(&self, request: StoreRequest, work: impl Future<Output = T>) -> Result<T, Elapsed> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            let answers = self.answers.load(Relaxed);
+            match timeout(self.time_allowed(self.settings.request_timeout, request), &mut work).await {
+                Err(_) if request.is_patient && self.answers.load(Relaxed) > answers => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     fn insists_on(&self, request: StoreRequest) -> bool {
@@ -213,6 +230,7 @@ impl RequestSender {
         };
 
         self.hedging.lock().record(class, started.elapsed());
+        self.answers.fetch_add(1, Relaxed);
         self.all.succeeded();
         self.background.succeeded();
         histogram!("silt_store_request_seconds", "kind" => request.kind).record(started.elapsed());

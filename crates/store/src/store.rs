@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
+use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use metrics::counter;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
@@ -35,6 +35,8 @@ use crate::settings::MAX_REQUESTS_PER_CALL;
 const COALESCE_GAP_BYTES: u64 = 256 << 10;
 /// S3's limit.
 const DELETES_PER_REQUEST: usize = 1000;
+/// The library reads a folder's names so many at a time.
+const NAMES_PER_STEP: usize = 1024;
 /// How long [`Store::check`] keeps trying. It leaves a command time to report within two seconds.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1700);
 
@@ -44,6 +46,7 @@ pub struct Store {
     pub(crate) objects: Arc<dyn ObjectStore>,
     /// The same store, if it is S3, whose parts and pages can be retried one by one.
     pub(crate) s3: Option<Arc<AmazonS3>>,
+    is_folder: bool,
     prefix: Path,
     address: Arc<str>,
     /// The URL and the endpoint of a bucket.
@@ -52,6 +55,7 @@ pub struct Store {
     random: Random,
     priority: Priority,
     is_windowed: bool,
+    is_patient: bool,
     received_bytes: Option<Arc<AtomicU64>>,
     permit: Option<WritePermit>,
     aliases: Option<Arc<BTreeMap<ObjectName, ObjectName>>>,
@@ -81,6 +85,7 @@ impl Store {
         Self {
             objects,
             s3: None,
+            is_folder: false,
             prefix: Path::default(),
             address: Arc::default(),
             bucket: None,
@@ -88,6 +93,7 @@ impl Store {
             random,
             priority: Priority::Query,
             is_windowed: false,
+            is_patient: false,
             received_bytes: None,
             permit: None,
             aliases: None,
@@ -111,7 +117,7 @@ impl Store {
             ("file", path) => {
                 let folder = FolderStore::open(path.as_ref())?;
                 let address = folder.to_string().into();
-                Ok(Self { address, ..Self::new(Arc::new(folder), Random::from_os()) })
+                Ok(Self { address, is_folder: true, ..Self::new(Arc::new(folder), Random::from_os()) })
             }
             ("s3", place) => {
                 let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
@@ -177,6 +183,13 @@ impl Store {
     #[must_use]
     pub fn windowed(&self) -> Self {
         Self { is_windowed: true, ..self.clone() }
+    }
+
+    /// The same store, for a command that moves a whole database over whatever link it has. It is [windowed](Self::windowed), and a
+    /// request fails for lack of time only once no other is being answered either.
+    #[must_use]
+    pub fn for_transfers(&self) -> Self {
+        Self { is_patient: true, ..self.windowed() }
     }
 
     /// The same store, which adds to `received_bytes` as bytes arrive. That includes the bytes of hedges and of attempts
@@ -329,16 +342,14 @@ impl Store {
     /// listing pays for every deleted name that it passes, so a folder whose objects come and go should be listed this way.
     pub async fn list_after(&self, prefix: &ObjectName, start: Option<&ObjectName>) -> Result<Vec<Listed>> {
         let (folder, start) = (&self.path(prefix), start.map(|start| self.path(start)));
+        let objects = || match &start {
+            Some(start) => self.objects.list_with_offset(Some(folder), start),
+            None => self.objects.list(Some(folder)),
+        };
         let objects = match &self.s3 {
             Some(s3) => self.list_pages(s3, folder, start.as_ref()).await?,
-            None => {
-                let objects = || match &start {
-                    Some(start) => self.objects.list_with_offset(Some(folder), start),
-                    None => self.objects.list(Some(folder)),
-                };
-                let list = || objects().err_into().try_collect::<Vec<_>>();
-                self.sender.send(self.request("list", 0, false), list).await?
-            }
+            None if self.is_folder => self.list_in_steps(objects).await?,
+            None => self.sender.send(self.request("list", 0, false), || objects().err_into().try_collect()).await?,
         };
         let mut listed = Vec::from_iter(objects.iter().filter_map(|object| {
             Some(Listed {
@@ -374,7 +385,14 @@ impl Store {
     }
 
     pub(crate) fn request(&self, kind: &'static str, size_bytes: u64, hedged: bool) -> StoreRequest {
-        StoreRequest { kind, size_bytes, hedged, priority: self.priority, is_windowed: self.is_windowed }
+        StoreRequest {
+            kind,
+            size_bytes,
+            hedged,
+            priority: self.priority,
+            is_windowed: self.is_windowed,
+            is_patient: self.is_patient,
+        }
     }
 
     fn fragment_bytes(&self) -> u64 {
@@ -429,6 +447,35 @@ impl Store {
             received_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);
         });
         object_store::collect_bytes(pieces, Some(size_bytes)).await
+    }
+
+    /// A folder has no pages, so each request takes one walk some names further. An attempt that times out loses nothing of that. After
+    /// an error the walk begins again, and must get as far within the same request.
+    async fn list_in_steps(
+        &self,
+        walk: impl Fn() -> BoxStream<'static, object_store::Result<ObjectMeta>>,
+    ) -> Result<Vec<ObjectMeta>> {
+        let (progress, mut goal) = (tokio::sync::Mutex::new((walk(), Vec::new())), 0);
+        loop {
+            goal += NAMES_PER_STEP;
+            let step = || async {
+                let (names, found) = &mut *progress.lock().await;
+                while found.len() < goal {
+                    match names.try_next().await {
+                        Ok(Some(object)) => found.push(object),
+                        Ok(None) => return Ok(Some(std::mem::take(found))),
+                        Err(error) => {
+                            (*names, *found) = (walk(), Vec::new());
+                            return Err(error.into());
+                        }
+                    }
+                }
+                Ok(None)
+            };
+            if let Some(all) = self.sender.send(self.request("list", 0, false), step).await? {
+                return Ok(all);
+            }
+        }
     }
 
     async fn list_pages(&self, s3: &AmazonS3, folder: &Path, start: Option<&Path>) -> Result<Vec<ObjectMeta>> {

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use tokio_postgres::config::SslMode;
+use silt_host::Random;
+use tokio::time::timeout;
+use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -15,6 +18,9 @@ use crate::local;
 
 const DEFAULT_URL: &str = "postgresql://127.0.0.1:5432";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that is paused or has hung still accepts connections. After this long the next is tried beside it.
+const NEXT_HOST_AFTER: Duration = Duration::from_secs(2);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
@@ -34,7 +40,12 @@ impl ConnectionOptions {
     /// The server's notices are printed as they come.
     pub async fn connect(&self) -> Result<Client> {
         let (config, tls) = (self.config()?, self.tls()?);
-        let (client, mut connection) = config.connect(tls).await.map_err(explain).context("cannot connect")?;
+        let configs = one_for_each_host(&config);
+        let attempts = configs.iter().map(|config| config.connect(tls.clone()));
+        let outcome = timeout(LOGIN_TIMEOUT, first_to_succeed(attempts)).await;
+        let outcome =
+            outcome.map_err(|_| anyhow!("cannot connect: no query node has answered in {LOGIN_TIMEOUT:?}"))?;
+        let (client, mut connection) = outcome.map_err(explain).context("cannot connect")?;
         tokio::spawn(async move {
             let mut messages = futures::stream::poll_fn(|context| connection.poll_message(context));
             while let Some(Ok(message)) = messages.next().await {
@@ -115,6 +126,57 @@ impl ConnectionOptions {
         let builder = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
         Ok(MakeRustlsConnect::new(builder.with_root_certificates(roots).with_no_client_auth()))
     }
+}
+
+/// Begins each attempt once the one before has failed or is slow. There must be one. If all fail, the error is the last one's.
+async fn first_to_succeed<T, E>(attempts: impl Iterator<Item = impl Future<Output = Result<T, E>>>) -> Result<T, E> {
+    let (mut attempts, mut running) = (attempts.peekable(), FuturesUnordered::new());
+    loop {
+        running.extend(attempts.next());
+        match timeout(NEXT_HOST_AFTER, running.next()).await {
+            Ok(Some(outcome)) if outcome.is_ok() || (running.is_empty() && attempts.peek().is_none()) => {
+                return outcome;
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The library tries hosts strictly in turn, and has no way to take one out of a list.
+fn one_for_each_host(all: &Config) -> Vec<Config> {
+    let (hosts, addresses, ports) = (all.get_hosts(), all.get_hostaddrs(), all.get_ports());
+    let count = hosts.len().max(addresses.len());
+    let fits = |length| length == 0 || length == count;
+    if count < 2 || !fits(hosts.len()) || !fits(addresses.len()) || !(fits(ports.len()) || ports.len() == 1) {
+        return vec![all.clone()];
+    }
+    let mut shared = Config::new();
+    all.get_user().map(|user| shared.user(user));
+    all.get_password().map(|password| shared.password(password));
+    all.get_dbname().map(|name| shared.dbname(name));
+    all.get_options().map(|options| shared.options(options));
+    all.get_application_name().map(|name| shared.application_name(name));
+    all.get_connect_timeout().map(|&time| shared.connect_timeout(time));
+    all.get_tcp_user_timeout().map(|&time| shared.tcp_user_timeout(time));
+    all.get_keepalives_interval().map(|time| shared.keepalives_interval(time));
+    all.get_keepalives_retries().map(|count| shared.keepalives_retries(count));
+    shared.keepalives(all.get_keepalives()).keepalives_idle(all.get_keepalives_idle());
+    shared.ssl_mode(all.get_ssl_mode()).ssl_negotiation(all.get_ssl_negotiation());
+    shared.channel_binding(all.get_channel_binding()).target_session_attrs(all.get_target_session_attrs());
+    let mut configs = Vec::from_iter((0..count).map(|index| {
+        let mut one = shared.clone();
+        hosts.get(index).map(|host| match host {
+            Host::Tcp(name) => one.host(name),
+            Host::Unix(path) => one.host_path(path),
+        });
+        addresses.get(index).map(|&address| one.hostaddr(address));
+        ports.get(index).or(ports.first()).map(|&port| one.port(port));
+        one
+    }));
+    if all.get_load_balance_hosts() == LoadBalanceHosts::Random {
+        configs.rotate_left(Random::from_os().next_u64() as usize % count);
+    }
+    configs
 }
 
 /// The server's own message with its SQLSTATE, if the error is the server's.

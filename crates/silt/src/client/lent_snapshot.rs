@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use silt_core::Lsn;
 use silt_core::catalog::Checkpoint;
 use silt_history::{Home, RunIds};
@@ -18,6 +18,8 @@ use crate::restoring::open_existing;
 
 const LENT: &str = "FOR 10 MINUTES";
 const RENEW_INTERVAL: Duration = Duration::from_secs(30);
+/// Several renewals may meet a node that has hung before the snapshot expires.
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(90);
 const MACHINE_ID: &str = "/sys/class/dmi/id/product_uuid";
 const LISTING: &str = "SELECT lsn, manifest, store, store_endpoint FROM silt.snapshots";
 
@@ -49,7 +51,7 @@ impl ClusterAccess {
             ["AWS_ENDPOINT_URL", "AWS_ENDPOINT", "AWS_ACCESS_KEY_ID"].iter().any(|it| std::env::var_os(it).is_some());
         let dir = self.connection.dir().filter(|_| !has_own);
         let variables = dir.map(|dir| local::store_of(&dir)).transpose()?.map(|(_, variables)| variables);
-        Ok(Store::open_with(place, &variables.unwrap_or_default())?)
+        Ok(Store::open_with(place, &variables.unwrap_or_default())?.for_transfers())
     }
 
     /// Takes a snapshot, in place of any with this name. The command that had that one then fails.
@@ -143,6 +145,11 @@ impl LentSnapshot<'_> {
 
     /// It connects again each time, so that it outlasts any one query node.
     async fn run_if_ours(&self, verb: &str, rest: &str) -> Result<()> {
+        let running = tokio::time::timeout(STATEMENT_TIMEOUT, self.run_on_some_node(verb, rest));
+        running.await.map_err(|_| anyhow!("no query node has answered in {STATEMENT_TIMEOUT:?}"))?
+    }
+
+    async fn run_on_some_node(&self, verb: &str, rest: &str) -> Result<()> {
         let client = self.access.connection.connect().await?;
         let is_ours = find(&client, &self.name).await?.is_some_and(|row| checkpoint_in(&row) == self.checkpoint);
         ensure!(is_ours, "its snapshot has been dropped, perhaps by another such command");
