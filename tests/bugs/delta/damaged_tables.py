@@ -124,8 +124,9 @@ def the_past_and_a_backup_have_a_table_as_it_was_while_it_was_damaged():
         cluster.silt("backup", "--to", place, "--keep", 1)
         flip_a_bit(index)
         check_like_twin(db)
-        cloned = outcome(db, "CREATE TABLE c CLONE t AS OF 'during'")
-        assert cloned == "XX001", f"a clone, which cannot apply the saved writes, gave {cloned}"
+        said = [outcome(db, f"CREATE TABLE {name}_then CLONE {name} AS OF 'during'") for name in ("t", "twin")]
+        got, expected = (outcome(db, DIGEST.format(name)) for name in ("t_then", "twin_then"))
+        assert isinstance(expected, list) and got == expected, f"the clones give {said}, and then {got} and {expected}"
         db.execute("SET silt.as_of = 'during'")
         check_like_twin(db)
         cluster.silt("down", "--now")

@@ -1,0 +1,152 @@
+"""Damage costs no other table its past, and the damaged table has its own again once the object is back."""
+
+import contextlib
+import os
+import subprocess
+import tempfile
+import threading
+from pathlib import Path
+
+import disks
+import pyarrow.parquet as pq
+from damaged_new_objects import flip_a_bit
+from damaged_tables import QUICK_COLLECTION, check_like_twin, checkpoint, cluster_with, create_both, damage, to_both, upsert
+from harness import SILT, Cluster, case, happens, outcome, until
+from operator_cases import SMALL, Restored, restored_in_place, run
+from unsaved_rows import KEYS, TABLE, message_of, objects, restart_delta_nodes
+
+
+def tool(*line, before=(), seconds=200):
+    """Its exit code, and what it said."""
+    try:
+        done = subprocess.run([*before, SILT, *map(str, line)], capture_output=True, text=True, timeout=seconds, check=False)
+        return done.returncode, (done.stdout + done.stderr).strip()
+    except subprocess.TimeoutExpired:
+        return None, f"nothing in {seconds} s"
+
+
+def table(db, name, rows):
+    run(db, f"CREATE TABLE {name} (k INT PRIMARY KEY)", f"INSERT INTO {name} SELECT generate_series(1, {rows})")
+
+
+def file_with(cluster, rows):
+    [path] = [Path(path) for path in objects(cluster, "*.parquet") if pq.read_metadata(path).num_rows == rows]
+    return path
+
+
+@contextlib.contextmanager
+def away(*paths):
+    with tempfile.TemporaryDirectory() as folder:
+        for number, path in enumerate(paths):
+            os.rename(path, f"{folder}/{number}")
+        yield
+        for number, path in enumerate(paths):
+            os.makedirs(Path(path).parent, exist_ok=True)
+            os.rename(f"{folder}/{number}", path)
+
+
+# OP-2
+
+
+@case
+def a_restore_in_place_keeps_the_past_beside_a_table_that_lacks_a_file():
+    with Cluster(*SMALL) as cluster, contextlib.ExitStack() as stack:
+        db = cluster.connect()
+        table(db, "orders", 1000), table(db, "scratch", 77)
+        run(db, "CHECKPOINT", "CREATE SNAPSHOT year_end", "DELETE FROM orders WHERE k > 10", "DROP TABLE orders, scratch", "CREATE SNAPSHOT later")
+        with away(file_with(cluster, 77)):
+            db = stack.enter_context(restored_in_place(cluster)).connect()
+            said = [outcome(db, it) for it in ("CREATE TABLE old CLONE orders AS OF 'year_end'", "UNDROP TABLE orders", "UNDROP TABLE scratch")]
+            got = [outcome(db, f"SELECT count(*) FROM {name}") for name in ("old", "orders")]
+            assert (got, said[2]) == ([[(1000,)], [(10,)]], "XX001"), f"another table lacked a file, and the past gives {said} and {got}"
+        got = outcome(db, "UNDROP TABLE scratch"), outcome(db, "SELECT count(*) FROM scratch")
+        assert got[1] == [(77,)], f"its file is back, and the damaged table gives {got}"
+
+
+# OP-3
+
+
+@case
+def a_restore_in_place_revives_no_snapshot_that_the_old_cluster_is_deleting():
+    """The delete is held up until the restore has ended. With no retention, the snapshot need not first grow old."""
+    settings = f"{QUICK_COLLECTION},fold.checkpoint_interval=1h,query_history.retention=0s"
+    with disks.Store() as store, Cluster(*SMALL, "--store=s3://silt/own", "--set", settings) as old:
+        db, is_held, may_go = old.connect(), threading.Event(), threading.Event()
+        table(db, "t", 1000)
+        run(db, "CHECKPOINT", "CREATE SNAPSHOT s", "TRUNCATE t", "CREATE SNAPSHOT later")
+        [(manifest,)] = outcome(db, "SELECT manifest FROM silt.snapshots WHERE name = 's'")
+
+        def hold(request):
+            if request.command == "POST" and manifest.encode() in request.body:
+                is_held.set()
+                may_go.wait(300)
+
+        store.hook = hold
+        db.execute("DROP SNAPSHOT s")
+        until(is_held.is_set, what="the delete")
+        old.kill(*old.nodes())
+        with Restored("--in-place", "--accept-loss", "--store=s3://silt/own") as new:
+            said = outcome(new.connect(), "RESTORE TABLE t AS OF 's'")
+            may_go.set()
+            assert said == "22023", f"a snapshot that was being deleted gave {said}"
+
+
+# KN-2
+
+
+def depart_while_damaged(mistake, undo):
+    """It is folded and split after the last checkpoint that has it whole, and one checkpoint carries it before it departs."""
+    with cluster_with("fold.split_rows=10000", "delta.unspillable_bytes=512MiB", "fold.gc_interval=200ms,fold.sweep_interval=1s,fold.horizon_lag=1s") as (cluster, db):
+        indexes = create_both(cluster, db)
+        to_both(db, upsert(4, "1000, 150000"), "DELETE FROM $t WHERE k % 11 = 0", "CHECKPOINT")
+        until(lambda: len({row[1] for row in outcome(db, "SELECT * FROM silt.tablets") if row[0] == "t"}) > 2, 120, "a split")
+        damage(cluster, db, indexes)
+        to_both(db, upsert(5, "1, 3000, 3"), "ALTER TABLE $t ADD extra INT")
+        checkpoint(db)
+        to_both(db, upsert(6, "1, 70000, 50"), mistake)
+        checkpoint(db)
+        said = message_of(db, undo.replace("$t", "t"))
+        assert any(Path(path).name in said for path in indexes), f"while it is damaged, {undo} gives: {said}"
+        checkpoint(db)
+        restart_delta_nodes(cluster, lambda: [flip_a_bit(path) for path in indexes])
+        to_both(db, undo)
+        check_like_twin(db)
+        # A deleted key is still known by its version.
+        to_both(db, upsert(1, "1, 3000"))
+        check_like_twin(db)
+
+
+@case
+def checkpoints_pass_a_damaged_table_that_is_dropped():
+    depart_while_damaged("DROP TABLE $t", "UNDROP TABLE $t")
+
+
+@case
+def checkpoints_pass_a_damaged_table_that_is_truncated():
+    depart_while_damaged("TRUNCATE $t", "RESTORE TABLE $t BEFORE TRUNCATE")
+
+
+@case
+def a_damaged_table_that_is_dropped_outlasts_a_restore_in_place():
+    with cluster_with() as (cluster, db), contextlib.ExitStack() as stack:
+        run(db, TABLE, "INSERT INTO t VALUES (1)", "CHECKPOINT", "CREATE SNAPSHOT s", "INSERT INTO t VALUES (2)")
+        with away(*objects(cluster)):
+            restart_delta_nodes(cluster)
+            db.execute("DROP TABLE t")
+            checkpoint(db)
+            db = stack.enter_context(restored_in_place(cluster)).connect()
+        got = outcome(db, "UNDROP TABLE t"), outcome(db, KEYS)
+        assert got[1] == [(1,), (2,)], f"with the objects back, it gives {got}"
+
+
+@case
+def a_damaged_table_that_is_dropped_expires():
+    with cluster_with("history.retention=5s,fold.gc_interval=200ms,fold.sweep_interval=1s,fold.horizon_lag=1s") as (cluster, db):
+        run(db, TABLE, "INSERT INTO t VALUES (1)", "CHECKPOINT")
+        checkpoint(db)
+        files = objects(cluster)
+        db.execute("INSERT INTO t VALUES (2)")
+        restart_delta_nodes(cluster, lambda: [flip_a_bit(path) for path in files])
+        db.execute("DROP TABLE t")
+        checkpoint(db)
+        assert happens(lambda: not any(map(os.path.exists, files)), 90), "its files outlast history.retention"

@@ -1,0 +1,72 @@
+"""Backups, restores and checks work over a slow link, on a slow disk, and beside a query node that is paused."""
+
+import os
+import subprocess
+
+from damaged_history import table, tool
+from harness import Cluster, case
+from operator_cases import SMALL, run
+from storage import Bucket
+
+# OP-6
+
+
+def limit_the_link(mbit):
+    """Each way, between every client and the bucket."""
+    script = "qdisc add dev lo root handle 1: htb\n"
+    for number, port in [(1, "dport"), (2, "sport")]:
+        script += f"class add dev lo parent 1: classid 1:{number} htb rate {mbit}mbit quantum 65536\n"
+        script += f"filter add dev lo parent 1: protocol ip u32 match ip {port} {Bucket.port} 0xffff flowid 1:{number}\n"
+    subprocess.run(["tc", "-batch", "-"], input=script, text=True, check=True)
+
+
+@case
+def a_backup_and_its_restore_work_over_a_slow_link():
+    """64 files of 1 MB take 26 s at 20 Mbit/s, and none may take over six."""
+    with Cluster(*SMALL) as cluster, Bucket():
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (k INT PRIMARY KEY, v BYTEA) WITH (tablets = 64)")
+        with db.cursor().copy("COPY t FROM STDIN (FORMAT binary)") as copy:
+            copy.set_types(["int4", "bytea"])
+            for k in range(16_000):
+                copy.write_row((k, os.urandom(4000)))
+        db.execute("CHECKPOINT")
+        limit_the_link(20)
+        code, said = tool("backup", "--dir", cluster.dir, "--to", "s3://data/backup")
+        assert code == 0, f"a backup over a sound link says: {said[-200:]}"
+        cluster.silt("down", "--now")
+        code, said = tool("restore", "--from", "s3://data/backup", "--no-start", "--store", "local", "--dir", f"{cluster.dir}/new")
+        assert code == 0, f"a restore over a sound link says: {said[-200:]}"
+
+
+# OP-7
+
+
+@case
+def a_backup_in_a_folder_that_is_slow_to_list_is_restored():
+    """Each read of a folder's names takes 0.3 s, as on a cold disk, so that the whole listing takes over five seconds."""
+    with Cluster(*SMALL) as cluster:
+        db = cluster.connect()
+        for number in range(10):
+            table(db, f"t{number}", 1)
+        run(db, "CHECKPOINT")
+        cluster.silt("backup", "--to", f"{cluster.dir}/backup")
+        cluster.silt("down", "--now")
+        slowed = "strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=getdents64", "-e", "inject=getdents64:delay_enter=300000"
+        code, said = tool("restore", "--from", f"{cluster.dir}/backup", "--no-start", "--store", "local", "--dir", f"{cluster.dir}/new", before=slowed)
+        assert code == 0, f"a sound backup cannot be restored: {said[-200:]}"
+
+
+# OP-8
+
+
+@case
+def commands_pass_over_a_query_node_that_is_paused():
+    with Cluster("--query-nodes", 2, "--query-memory", "1GiB", "--delta-memory", "1GiB") as cluster:
+        table(cluster.connect(), "t", 1)
+        nodes = cluster.nodes("query")
+        cluster.pause(nodes[0])
+        url = f"postgresql://{nodes[0]['sql']},{nodes[1]['sql']}"
+        for line in ("sql", "--url", url, "SELECT 1"), ("backup", "--dir", cluster.dir, "--to", f"{cluster.dir}/backup"):
+            code, said = tool(*line, seconds=120)
+            assert code == 0, f"one of two query nodes is paused, and `silt {line[0]}` says: {said}"
