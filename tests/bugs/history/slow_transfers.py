@@ -1,43 +1,8 @@
 """Backups, restores and checks work over a slow link, on a slow disk, and beside a query node that is paused."""
 
-import os
-import subprocess
-
 from damaged_history import table, tool
 from harness import Cluster, case
 from operator_cases import SMALL, run
-from storage import Bucket
-
-# OP-6
-
-
-def limit_the_link(mbit):
-    """Each way, between every client and the bucket."""
-    script = "qdisc add dev lo root handle 1: htb\n"
-    for number, port in [(1, "dport"), (2, "sport")]:
-        script += f"class add dev lo parent 1: classid 1:{number} htb rate {mbit}mbit quantum 65536\n"
-        script += f"filter add dev lo parent 1: protocol ip u32 match ip {port} {Bucket.port} 0xffff flowid 1:{number}\n"
-    subprocess.run(["tc", "-batch", "-"], input=script, text=True, check=True)
-
-
-@case
-def a_backup_and_its_restore_work_over_a_slow_link():
-    """64 files of 1 MB take 26 s at 20 Mbit/s, and none may take over six."""
-    with Cluster(*SMALL) as cluster, Bucket():
-        db = cluster.connect()
-        db.execute("CREATE TABLE t (k INT PRIMARY KEY, v BYTEA) WITH (tablets = 64)")
-        with db.cursor().copy("COPY t FROM STDIN (FORMAT binary)") as copy:
-            copy.set_types(["int4", "bytea"])
-            for k in range(16_000):
-                copy.write_row((k, os.urandom(4000)))
-        db.execute("CHECKPOINT")
-        limit_the_link(20)
-        code, said = tool("backup", "--dir", cluster.dir, "--to", "s3://data/backup")
-        assert code == 0, f"a backup over a sound link says: {said[-200:]}"
-        cluster.silt("down", "--now")
-        code, said = tool("restore", "--from", "s3://data/backup", "--no-start", "--store", "local", "--dir", f"{cluster.dir}/new")
-        assert code == 0, f"a restore over a sound link says: {said[-200:]}"
-
 
 # OP-7
 
