@@ -69,6 +69,13 @@ def own_part(output, case):
     return re.split(r"(?m)^--- \w+\.\w+$", rest)[0] if heading else output
 
 
+def place_of_hang(output):
+    """Where the case's own thread was when `judge` had the stacks printed. That thread comes last."""
+    stack = output.rpartition("Timeout (")[2].rpartition("(most recent call first):")[2]
+    frames = re.findall(r'File ".*/tests/bugs/\w+/(\w+\.py)", line (\d+)', stack)
+    return ", and after five minutes was at " + " < ".join(map(":".join, frames)) if frames and "Timeout (" in output else ""
+
+
 def start(module, arguments, folder, environment):
     """Calls the module's `main`, in namespaces."""
     folder.chmod(0o755)  # PostgreSQL runs as another user.
@@ -137,10 +144,10 @@ class Attempt:
         self.process.wait()
         report = self.folder / "verdicts"
         verdicts = [json.loads(line) for line in report.read_text().split("\n")[:-1]] if report.exists() else []
-        if len(verdicts) < len(self.cases):
-            why = "it ended with no verdict" if self.seconds() < LIMIT_S else "it ran out of time"
-            verdicts.append((self.seconds() - sum(it[0] for it in verdicts), "error", why))
         output = (self.folder / "output").read_text(errors="replace")
+        if len(verdicts) < len(self.cases):
+            why = "it ended with no verdict" if self.seconds() < LIMIT_S else f"it ran out of time{place_of_hang(output)}"
+            verdicts.append((self.seconds() - sum(it[0] for it in verdicts), "error", why))
         kept = f"(kept in {self.folder}) " if os.environ.get("KEEP") else ""
         ended = [(case, seconds, verdict, kept + why, own_part(output, case)) for case, (seconds, verdict, why) in zip(self.cases, verdicts)]
         if not kept:

@@ -7,7 +7,7 @@ import unittest
 
 from expectations import FOLDERS, HERE, Case, cases, open_bugs, rows
 from harness import MissedTrigger, until, verdict_of
-from run import LINES_OF_FAILURES, PROBES, own_part, report_of_failures
+from run import LINES_OF_FAILURES, PROBES, own_part, place_of_hang, report_of_failures
 
 
 class Lists(unittest.TestCase):
@@ -84,6 +84,19 @@ class Report(unittest.TestCase):
             self.assertLessEqual(len(lines), LINES_OF_FAILURES)
             self.assertEqual(lines.count("FAILED W-1 a.b: error (expected: holds) KeyError('k')"), count)
             self.assertEqual(lines.count("        line 99"), count)
+
+    def test_a_case_that_hangs_says_where(self):
+        output = """Timeout (0:05:00)!
+Thread 0x2 (most recent call first):
+  File "/silt/tests/bugs/log/other.py", line 1 in watch
+
+Thread 0x1 (most recent call first):
+  File "/usr/lib/subprocess.py", line 2 in run
+  File "/silt/tests/bugs/support/harness.py", line 3 in silt
+  File "/silt/tests/bugs/log/log.py", line 4 in a_case
+"""
+        self.assertEqual(place_of_hang(output), ", and after five minutes was at harness.py:3 < log.py:4")
+        self.assertEqual(place_of_hang(""), "")
 
     def test_a_case_that_shares_its_servers_shows_only_its_own_output(self):
         output = "--- a.b\nfirst\n--- a.c\nsecond\n--- a.d\n"

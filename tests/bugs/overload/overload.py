@@ -399,13 +399,27 @@ class Analysts:
         return len(waits) / seconds, sum(wait < 3 for wait in waits) / seconds
 
 
+CORES = sorted(os.sched_getaffinity(0))
+
+
 def pin(cluster):
-    """Gives each query node a core to itself, and the other nodes and this process the rest."""
-    cores, queries = sorted(os.sched_getaffinity(0)), cluster.nodes("query")
-    rest = ",".join(map(str, cores[len(queries) :]))
-    for node in cluster.nodes():
-        where = str(cores[queries.index(node)]) if node in queries else rest
-        subprocess.run(["taskset", "-a", "-p", "-c", where, str(node["pid"])], check=True, capture_output=True)
+    """Gives each query node a core to itself, and the other nodes, the store and this process the rest."""
+    queries = [node["pid"] for node in cluster.nodes("query")]
+    rest = ",".join(map(str, CORES[len(queries) :]))
+    for pid in [os.getpid(), cluster.status()["emulator"]["pid"], *(node["pid"] for node in cluster.nodes())]:
+        where = str(CORES[queries.index(pid)]) if pid in queries else rest
+        # It fails if one of the threads ends meanwhile.
+        until(lambda: not subprocess.run(["taskset", "-a", "-p", "-c", where, str(pid)], capture_output=True).returncode, 10)
+
+
+def core_seconds(cluster):
+    """For each query node, the time that it has had of its core, and the time that the core has been idle."""
+    idle = {words[0]: int(words[4]) / os.sysconf("SC_CLK_TCK") for words in map(str.split, open("/proc/stat")) if "cpu" in words[0]}
+    return [(metric(node, "process_cpu_seconds_total"), idle[f"cpu{core}"]) for node, core in zip(cluster.nodes("query"), CORES)]
+
+
+def core_shares(cluster, before, seconds):
+    return [tuple(round((b - a) / seconds, 2) for a, b in zip(then, now)) for then, now in zip(before, core_seconds(cluster))]
 
 
 def store_reads(cluster):
@@ -427,7 +441,9 @@ def a_fleet_recovers_from_a_short_fault_at_three_fifths_of_its_capacity():
     async def run(cluster):
         analysts = Analysts(cluster)
         await analysts.capacity(5)
+        before = core_seconds(cluster)
         rate = await analysts.capacity(8) * 0.6
+        at_capacity = core_shares(cluster, before, 8)
         arrivals = asyncio.create_task(analysts.arrive(rate))
         await analysts.period(15)
         if analysts.waiting > rate:
@@ -444,17 +460,20 @@ def a_fleet_recovers_from_a_short_fault_at_three_fifths_of_its_capacity():
 
         await asyncio.to_thread(faults)
         for _ in range(6):
-            reads = store_reads(cluster)
+            reads, before = store_reads(cluster), core_seconds(cluster)
             answered, prompt = await analysts.period(10)
             reads = (store_reads(cluster) - reads) / 10
             if analysts.waiting < rate:
                 break
         waiting = analysts.waiting
+        at_the_end = core_shares(cluster, before, 10)
         arrivals.cancel()
         assert not analysts.wrong, analysts.wrong[:3]
         assert waiting < rate, (
             f"60 s after the faults, {rate:.0f} tiles arrive a second, {answered:.0f} are answered, {prompt:.0f} of them within 3 s,"
-            f" and {waiting} are waiting. The store is read {reads:.0f} times a second. Errors: {dict(analysts.errors)}"
+            f" and {waiting} are waiting. The store is read {reads:.0f} times a second. Errors: {dict(analysts.errors)}."
+            f" The own and idle shares of the query nodes' cores were {at_capacity} at capacity, and are {at_the_end}."
+            f" They are {[node['state'] for node in cluster.nodes('query')]}."
         )
 
     def write(connection):
