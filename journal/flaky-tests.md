@@ -212,3 +212,35 @@ It failed four cluster tests of 420: that of a zone's calls above, one run of ch
 | `many_busy_tables_share_objects…` | The test. It divided all the objects by the checkpoints of the present leader, and there had been two elections. | It counts those of all three log nodes, with the same limit. With two forced elections it failed 2 runs of 2 before, and none of 2 after. |
 | `a_large_transaction_of_wide_rows…` | Its insert of 1.2 GB had no answer in 120 s, and no node logged a warning. The whole test took 51 s at a load of 200. So it was probably starved, but a hang is not ruled out. | Nothing. |
 | Chaos, with seed 1 | Not known. One statement of the client that alters a table and checkpoints had no answer in 120 s, from before the first fault. All clients together had only 716 answers, and the record was not kept. It held in six runs on one core each, beside up to nine busy loops, with 1,493 to 3,385 answers. So those were less starved, and a hang is not ruled out. | Nothing. |
+
+## Four refusals in a row
+
+The faults that an independent test then found are [CI-1](bugs/ci-1-a-test-counts-hedges.md) to [CI-7](bugs/ci-7-the-other-refusal.md). These failed in CI's last run, or in a whole run at a load of over 200 on 32 cores.
+
+| test | cause | what was done |
+|---|---|---|
+| `a_large_update_finishes_under_a_stream_of_staged_writes` | The test. It asserts that the log was searched, but did not wait for the other writers to overtake its update. | It updates again until one has been overtaken. Each must succeed, and lose nothing. |
+| `a_lone_statement_that_starts_over_still_never_fails` | The test, by reading. Its lock's lease was 100 ms, so one stall of that length in each of 32 rounds lets the others in, and the holder is rightly taken for dead. | The lease is a second, and a condition makes each round take at least two, so the lock must still be renewed. |
+| The console's test of a double click on Cancel | The test, by reading. If the list is drawn again before the statement has ended, a new button comes under the pointer, and the list then stands still on purpose. | It moves the pointer away before it waits for the rows to move. |
+| `a_share_larger_than_the_cache…`, which failed earlier | It slept for three seconds. | It waits for six passes that load nothing. We also tried reading the whole table last, but the working set then never reached the size that the test waits for. That was not explained. |
+
+### A restart that ran out of time
+
+The case of T-2 had not ended after seven minutes, and CI did not keep its stack. **The cause was not found.** It takes 112 s at a load of 200, and its control passed in the same run, so a hang is likelier than starvation.
+But four copies at once on three busy cores took 138 to 155 s, and no step hung in those runs, or in over a hundred restarts of such clusters. Its rollups take no durable pins, so they do not lengthen
+checkpoints, and reading the waits on the catalog showed no cycle. The runner now names the line at which a case hung, in the reason that it gives.
+
+### A fleet that did not catch up
+
+The case of O-3 once ended with 20 tiles arriving a second, 20 answered, 174 waiting and 20,676 refusals. So the fleet had three fifths of the capacity that had just been measured. **The cause is not proved.**
+
+| guess | what was measured |
+|---|---|
+| The refusals eat the cores | 300 a second took about a tenth of one core in all, and the fleet answered 37 tiles a second meanwhile. A burst of nine seconds' tiles was gone in ten. |
+| A node does not come back, or comes back cold | In 23 rounds of the faults, on 15 clusters, the backlog was gone within ten seconds. |
+| A fold deals the blocks out worse | The busiest node has 45% of the rows, and sets the capacity. Seven other layouts gave it 36 to 43% of the blocks, and no fold came during a run. |
+| **Something else takes part of that node's core** | A busy loop there, from the faults on, gave 22 answers a second, three of them prompt, and 19,523 refusals. |
+
+Only the last gives CI's figures. The case said that it kept its own process off the query nodes' cores, but it did not, nor the store, and scans give way to both. It now does. Its load, timing and limits are the same.
+Its message has each node's share of its core and that core's idle time, so another failure will tell a slow system from a busy machine.
+When that node had only a sixth of its core, the fleet answered nothing at all, and refused 1,500 tiles a second. That was not looked into.

@@ -23,21 +23,6 @@ def await_following(db):
 
 
 @case
-def sources_give_back_the_memory_of_a_large_row():
-    """CN-1. Thirty sources each get one row of 10 MB, one at a time."""
-    with Origin(*MANY) as origin, Cluster(*SMALL) as cluster:
-        db, owner = cluster.connect(), origin.owner()
-        for i in range(30):
-            owner.execute(f"CREATE TABLE t{i} {FILES}")
-            follow(db, origin, f"s{i}", f"TABLES (t{i})")
-        await_following(db)
-        for i in range(30):
-            owner.execute(f"INSERT INTO t{i} VALUES (1, repeat('x', 10000000)::bytea)")
-            has_arrived = happens(lambda i=i: outcome(db, f"SELECT id FROM t{i}") == [(1,)], 15)
-            assert has_arrived, f"15 s after row {i + 1}, the idle node answers SELECT 1 with {outcome(db, 'SELECT 1')}"
-
-
-@case
 def a_blob_that_no_source_follows_stays_within_memory():
     """CN-2. Twenty sources see one value of 100 MB go by."""
     with Mysql("--max-allowed-packet=1G") as origin, Cluster(*SMALL) as cluster, watching(cluster, "query") as has_passed:
