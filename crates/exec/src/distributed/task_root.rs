@@ -3,7 +3,7 @@
 //!
 //! datafusion-distributed needs help with two kinds of failure. If a partition panics on a worker, its stream just ends,
 //! and the query would return the other partitions' rows as the answer. And one of our errors would cross the network as
-//! bare text, losing its SQLSTATE, so it is encoded as JSON inside that text.
+//! bare text, losing its SQLSTATE, so it goes as a [`SentError`].
 
 use std::fmt;
 use std::panic::AssertUnwindSafe;
@@ -22,9 +22,8 @@ use silt_sql::cancel;
 use silt_sql::error::from_datafusion;
 
 use super::lease::Lease;
-use crate::runtime::{check_broadcasts, execute_counted};
+use crate::runtime::{SentError, check_broadcasts, execute_counted};
 
-const ERROR_PREFIX: &str = "silt error: ";
 /// The library says this if a task's plan is ten seconds late, or if it has forgotten a task that was not read for ten minutes.
 const PLAN_IS_MISSING: &str = "timed-out while waiting for the plan";
 
@@ -39,19 +38,14 @@ impl TaskRootExec {
     }
 }
 
-fn encode_error(error: &Error) -> DataFusionError {
-    DataFusionError::Execution(format!(
-        "{ERROR_PREFIX}{}",
-        serde_json::to_string(error).expect("an error is plain data")
-    ))
+fn causes(error: &DataFusionError) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
 }
 
 /// As [`from_datafusion`], for an error that may have come from another node or from the network.
 pub fn decode_error(error: DataFusionError) -> Error {
-    if let DataFusionError::Execution(text) = error.find_root()
-        && let Some(Ok(decoded)) = text.strip_prefix(ERROR_PREFIX).map(serde_json::from_str)
-    {
-        return decoded;
+    if let Some(sent) = causes(&error).find_map(|cause| SentError::parse(&cause.to_string())) {
+        return sent;
     }
     if matches!(error.find_root(), DataFusionError::Execution(text) if text.contains(PLAN_IS_MISSING)) {
         return Error::retry("a worker waited in vain for the plan of its task");
@@ -61,8 +55,7 @@ pub fn decode_error(error: DataFusionError) -> Error {
 
 /// Returns a retryable error if the cause of this one is a failed gRPC call.
 pub fn network_failure(error: &DataFusionError) -> Option<Error> {
-    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
-    let status = causes.find_map(|cause| cause.downcast_ref::<tonic::Status>())?;
+    let status = causes(error).find_map(|cause| cause.downcast_ref::<tonic::Status>())?;
     Some(Error::retry(format!("lost a worker: {}", status.message())))
 }
 
@@ -98,7 +91,7 @@ impl ExecutionPlan for TaskRootExec {
         let held = lease.clone();
         let scope = cancel::Scope::current().or_when(move || held.as_ref().is_some_and(|lease| !lease.is_running()));
         let batches = scope.enter(|| execute_counted(&context, || self.input.execute(partition, context.clone())));
-        let batches = batches.map_err(|error| encode_error(&decode_error(error)))?;
+        let batches = batches.map_err(|error| SentError(decode_error(error)))?;
         let batches = AssertUnwindSafe(batches).catch_unwind().map(move |batch| match batch {
             Ok(batch) => check_broadcasts(&context).and(batch.map_err(decode_error)),
             Err(_) => Err(Error::internal("a worker panicked")),
@@ -121,7 +114,7 @@ impl ExecutionPlan for TaskRootExec {
             });
         Ok(Box::pin(RecordBatchStreamAdapter::new(
             self.schema(),
-            batches.map(|batch| batch.map_err(|error| encode_error(&error))).fuse(),
+            batches.map(|batch| batch.map_err(|error| SentError(error).into())).fuse(),
         )))
     }
 }

@@ -76,7 +76,7 @@ type StagedQuery = (QueryId, Arc<QueryProgress>);
 
 impl QueryMemory {
     pub fn new(settings: &EngineSettings, spill_folder: Option<&Path>) -> Result<Self> {
-        let folder = SpillFolder::open(spill_folder, settings.spill_bytes, settings.stall_timeout)?;
+        let folder = SpillFolder::open(spill_folder, settings)?;
         // The default registry can read any local file.
         let stores = DefaultObjectStoreRegistry::new();
         stores.deregister_store(&"file://".parse().map_err(silt_core::Error::internal)?).map_err(from_datafusion)?;
