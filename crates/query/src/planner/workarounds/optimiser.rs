@@ -233,8 +233,13 @@ fn count_distinct(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) 
     let may_clash = node.schema().fields().iter().any(|field| is_taken(field.name()));
     // It would group plain `NUMERIC`s by their bytes, and so add both `1.0` and `1.00`.
     let has_numerics = needs_signs && has_distinct_numerics(&node)?;
+    // It takes a call that has one value twice for a call of one argument (DataFusion #25417).
+    let is_of_pairs =
+        |call: &Expr| matches!(call, Expr::AggregateFunction(it) if it.params.distinct && it.params.args.len() > 1);
+    let has_pairs = matches!(&node, LogicalPlan::Aggregate(totals) if totals.aggr_expr.iter().any(is_of_pairs));
     let schema = Arc::clone(node.schema());
-    let mut grouped = if may_clash || has_numerics { Transformed::no(node) } else { rule.rewrite(node, config)? };
+    let is_unsafe = may_clash || has_numerics || has_pairs;
+    let mut grouped = if is_unsafe { Transformed::no(node) } else { rule.rewrite(node, config)? };
     if grouped.transformed && needs_signs {
         // The rule makes a projection of the totals of a grouping, which would show each distinct zero as 0.
         let signed = |groups| Ok(Transformed::yes(with_signs_of_zeros(&groups)?.unwrap_or(groups)));

@@ -30,6 +30,10 @@ use silt_syntax::tree::syntax::MAX_COPIED_BYTES;
 
 use crate::planner::rewrite::each_expr;
 
+/// An order makes no difference to these aggregates. DataFusion would hand them its keys as further arguments (DataFusion #25055), or
+/// miscount the columns of a partial result. `ordered_aggregates.py` gives an order to every aggregate that should ignore one.
+const ORDER_BLIND: [&str; 7] = ["min", "max", "count", "bit_and", "bit_or", "bit_xor", "median"];
+
 /// The order of a call, if it has none and its result depends on the order of its input.
 pub(crate) fn missing_order(expr: &mut Expr) -> Option<&mut Vec<SortExpr>> {
     const BY_POSITION: [&str; 7] = ["row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value"];
@@ -203,8 +207,7 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
         }
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;
-            if ["min", "max"].contains(&call.func.name()) {
-                // It makes no difference, and for some types DataFusion then miscounts the columns of a partial result.
+            if ORDER_BLIND.contains(&call.func.name()) {
                 params.order_by.clear();
             }
             if ["min", "max"].contains(&call.func.name()) && hold_intervals(&params.args) {
