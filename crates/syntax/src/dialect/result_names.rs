@@ -233,13 +233,13 @@ fn align_distinct_on(select: &mut Select, order: &mut Vec<OrderByExpr>, own: &[V
     // A key that comes again changes nothing.
     *keys = keys.drain(..).unique_by(|key| without_plus(value_of_key(key, &select.projection, own))).collect();
     *order = order.drain(..).unique_by(|key| without_plus(value_of_key(&key.expr, &select.projection, own))).collect();
-    let sorted = Vec::from_iter(order.iter().map(|key| with_tables(&key.expr, own)));
+    let sorted = Vec::from_iter(order.iter().map(|key| value_of_key(&key.expr, &select.projection, own)));
     let place = |key: &Expr| {
-        let key = with_tables(key, own);
+        let key = value_of_key(key, &select.projection, own);
         sorted.iter().position(|other| *other == key)
     };
     let places = Vec::from_iter(keys.iter().map(place));
-    // A key that is spelled in two ways has no place here, and is left to DataFusion to match.
+    // A key whose two spellings are not seen to be one has no place here, and is left to DataFusion to match.
     let leading = keys.len().min(order.len());
     if leading > 0 && (0..leading).all(|wanted| places.contains(&Some(wanted))) && !keys.iter().any(is_volatile) {
         keys.sort_by_cached_key(|key| place(key).unwrap_or(usize::MAX));
