@@ -21,6 +21,8 @@ pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 /// A node has hundreds of quiet connections, so only a busy one gets a large buffer.
 const MIN_READ_BYTES: usize = 8 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
+/// A buffer that has held more than this is given back once its message has been taken.
+const MAX_KEPT_BYTES: usize = 4 * MAX_READ_BYTES;
 pub(crate) const MAX_MESSAGE_BYTES: usize = 128 << 20;
 
 pub(crate) fn malformed() -> Error {
@@ -43,6 +45,8 @@ pub(crate) struct OriginSocket {
     stream: Either<TcpStream, Box<TlsStream<TcpStream>>>,
     pub received: BytesMut,
     read_bytes: usize,
+    /// What is left of `received` keeps all of its allocation, and does not tell how large that is.
+    has_large_buffer: bool,
     /// How long it waits for the server to say anything.
     pub patience: Duration,
 }
@@ -57,6 +61,7 @@ impl OriginSocket {
             stream: Either::Left(stream),
             received: BytesMut::new(),
             read_bytes: MIN_READ_BYTES,
+            has_large_buffer: false,
             patience: LONGEST_SILENCE,
         })
     }
@@ -103,7 +108,16 @@ impl OriginSocket {
         while self.received.len() < count {
             self.fill().await?;
         }
-        Ok(self.received.split_to(count).freeze())
+        let taken = self.received.split_to(count).freeze();
+        self.release_large_buffer();
+        Ok(taken)
+    }
+
+    fn release_large_buffer(&mut self) {
+        if self.has_large_buffer && self.received.len() <= MAX_KEPT_BYTES {
+            self.received = BytesMut::from(&self.received[..]);
+            self.has_large_buffer = false;
+        }
     }
 
     /// Waits until more has arrived. Nothing is lost if this is cancelled.
@@ -112,12 +126,14 @@ impl OriginSocket {
             // The socket may never run dry, and this thread has other work.
             tokio::task::yield_now().await;
         }
+        self.release_large_buffer();
         self.received.reserve(self.read_bytes);
         let reading = timeout(self.patience, self.stream.read_buf(&mut self.received)).await;
         match reading.map_err(|_| broken("the server has sent nothing for 60 s"))?.map_err(broken)? {
             0 => return Err(broken("the server closed it")),
             count => self.read_bytes = (2 * count).clamp(MIN_READ_BYTES, MAX_READ_BYTES),
         }
+        self.has_large_buffer |= self.received.len() > MAX_KEPT_BYTES;
         Ok(())
     }
 }
