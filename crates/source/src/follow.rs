@@ -2,6 +2,7 @@
 //!
 //! - Nothing is committed until the server has shown the [witness](crate::postgres::witness) of the source's position.
 //! - No transaction is committed until a [look](crate::look) has seen it, and the stream has passed the DDL that the look found.
+//! - A table that is gone can have no new copy, so it stops the source only once its last changes have been committed.
 //! - PostgreSQL may forget its log only up to a position that the bucket has. So the slot is never ahead of Silt, even after a
 //!   restore, and one that is shows a gap.
 
@@ -410,6 +411,25 @@ impl<'a> SlotFollower<'a> {
         Ok(())
     }
 
+    /// Fails once the stream has been committed up to where every table that is gone had gone.
+    async fn stop_if_gone(&mut self) -> Result<()> {
+        let absence = |table: &FollowedTable| self.watch.latest.tables[table.place].absence.clone();
+        let gone = BTreeMap::from_iter(self.tables.iter().filter_map(|(&oid, table)| Some((oid, absence(table)?))));
+        if gone.is_empty() || self.goal < u64::MAX {
+            return Ok(());
+        }
+        if gone.keys().any(|oid| self.tables[oid].gone_by.is_none()) {
+            let position = Some(self.stamp().await?);
+            self.awaited = self.awaited.max(position);
+            self.tables.iter_mut().filter(|(oid, _)| gone.contains_key(oid)).for_each(|(_, it)| it.gone_by = position);
+        }
+        self.settle().await?;
+        match gone.keys().all(|oid| self.tables[oid].gone_by <= Some(self.applier.run.position)) {
+            true => Err(cannot_follow(Vec::from_iter(gone.into_values()).join("; "))),
+            false => Ok(()),
+        }
+    }
+
     /// A new partition's first row that is missing may have been changed since, so the stream is given time to say so.
     async fn seek_first_rows(&mut self) -> Result<()> {
         let CatalogWatch { connection, latest, .. } = &mut self.watch;
@@ -482,12 +502,17 @@ impl<'a> SlotFollower<'a> {
             let known = &self.applier.run.source.tables[place].origin;
             changed.extend(table.shape_at(known, self.received).map(|found| (place, found)));
         }
-        // Backpressure can last for longer than PostgreSQL waits for a silent client.
-        while timeout(TICK, self.applier.settle()).await.ok().transpose()?.is_none() {
-            self.stream.send_status(self.received, 0, false).await?;
-        }
+        self.settle().await?;
         if !changed.is_empty() {
             Box::pin(self.applier.describe(changed)).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the commit that is in flight. Backpressure can last for longer than PostgreSQL waits for a silent client.
+    async fn settle(&mut self) -> Result<()> {
+        while timeout(TICK, self.applier.settle()).await.ok().transpose()?.is_none() {
+            self.stream.send_status(self.received, 0, false).await?;
         }
         Ok(())
     }
@@ -524,6 +549,7 @@ impl<'a> SlotFollower<'a> {
         }
         if self.proof.is_none() {
             self.await_ddl().await?;
+            Box::pin(self.stop_if_gone()).await?;
             let is_idle = self.applier.last_commit.elapsed() >= IDLE_INTERVAL && !self.applier.is_committing();
             if is_idle && self.received > self.applier.run.position && self.can_commit() {
                 self.commit().await?;

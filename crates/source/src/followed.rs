@@ -26,6 +26,8 @@ pub(crate) struct FollowedTable {
     has_keyless_rows: bool,
     pub upcoming: Option<UpcomingDdl>,
     pub doubts: Doubts,
+    /// If it has been dropped or renamed, the position by which the stream has passed that, once one is known.
+    pub gone_by: Option<u64>,
 }
 
 pub(crate) struct UpcomingDdl {
@@ -68,6 +70,7 @@ impl FollowedTable {
         found: &FoundTable,
         options: &SourceOptions,
     ) -> Result<(), &'static str> {
+        self.gone_by = self.gone_by.filter(|_| found.absence.is_some());
         let earlier = self.upcoming.take();
         if found.table == *known {
             return Ok(());

@@ -74,6 +74,14 @@ async fn look_after(run: &SourceRun, origin: &mut OriginConnection, transactions
     let visibility = begin_after(origin, transactions).await?;
     let mut tables = describe(origin, &run.names(), &run.source.publication).await?;
     for (known, found) in run.source.tables.iter().zip(&mut tables) {
+        if known.state == MirrorState::Following && found.table.oid == 0 {
+            let absence = Some(found.obstacles.join("; "));
+            let Some(renamed) = find_renamed(run, origin, &known.origin).await? else {
+                *found = FoundTable { table: OriginTable::clone(&known.origin), absence, ..FoundTable::default() };
+                continue;
+            };
+            *found = FoundTable { absence, ..renamed };
+        }
         doubt_partitions(origin, &known.origin, found).await?;
         if known.state == MirrorState::Following {
             found.obstacles.retain(|obstacle| !found.obstacles_to_copy.contains(obstacle));
@@ -84,6 +92,23 @@ async fn look_after(run: &SourceRun, origin: &mut OriginConnection, transactions
     }
     origin.execute("COMMIT").await?;
     Ok(CatalogLook { tables, visibility })
+}
+
+/// Describes the table as if it still had its name. Of one that has been dropped, the catalog says nothing any more.
+async fn find_renamed(
+    run: &SourceRun,
+    origin: &mut OriginConnection,
+    known: &OriginTable,
+) -> Result<Option<FoundTable>> {
+    let sql = format!(
+        "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = {}",
+        known.oid
+    );
+    let Some(name) = origin.query(&sql).await?.pop() else { return Ok(None) };
+    let mut found = describe(origin, &[name], &run.source.publication).await?.remove(0);
+    found.table.schema.clone_from(&known.schema);
+    found.table.name.clone_from(&known.name);
+    Ok(Some(found))
 }
 
 /// The stream can have a commit before other sessions see it, above all while that waits for a synchronous standby. A later commit

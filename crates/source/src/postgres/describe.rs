@@ -34,6 +34,8 @@ pub(crate) struct FoundTable {
     /// A look finds these two, which are of the time since the mirror's description.
     pub has_renamed_new_label: bool,
     pub has_lapsed_publication: bool,
+    /// A look sets this instead of an obstacle if a followed table has lost its name. The rest then describes what had that name.
+    pub absence: Option<String>,
 }
 
 #[derive(Clone, PartialEq)]
