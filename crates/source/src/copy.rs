@@ -12,11 +12,11 @@ use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RowCopy, TableRange, Tabl
 use crate::follow::{CopyPoint, catch_up, stamp_copy};
 use crate::install::install;
 use crate::leaf_range::LeafRange;
+use crate::lease::LeasedReader;
 use crate::look::look;
 use crate::mend::{forget_unmendable, mend};
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::{FoundTable, describe};
-use crate::postgres::slot::ExportedSnapshot;
 use crate::postgres::updates::has_renamed_new_label;
 use crate::resume::{self, CopyNotes};
 use crate::run::{SourceRun, SourceSetback, cannot_follow};
@@ -42,9 +42,15 @@ pub(crate) async fn copy(
     }
     publish(run, &mut reader, &earlier).await?;
     let known_slot = run.source.slot_in_use().cloned();
+    let taken_at = run.now();
     let snapshot = run.slots().create(&mut exporter, known_slot.is_some()).await?;
     let stamp = stamp_copy(run, &mut reader).await?;
-    import(&mut reader, &snapshot).await?;
+    import(&mut reader, &snapshot.name).await?;
+    // Nothing can renew the exporter's lease without ending its snapshot, so the reader passes that on from here.
+    let mut stream = run.source.partial_copy.is_some().then_some(exporter);
+    if let Some(stream) = &mut stream {
+        run.slots().drop_temporary(stream).await?;
+    }
     let described = describe(&mut reader, &run.names(), &run.source.publication).await?;
     let point = CopyPoint { position: snapshot.position, stamp, tables: described.clone() };
     let mut tables = Vec::new();
@@ -61,23 +67,18 @@ pub(crate) async fn copy(
         }
         tables.push(TableToCopy { place, found });
     }
-    let mut rows = divide(run, reader, &snapshot, &tables).await?;
+    let mut rows = divide(run, reader, &tables).await?;
     rows.skip_read_ranges(run);
-    match CopyNotes::resume(run, stamp).await? {
-        Some(notes) => {
-            run.slots().drop_temporary(&mut exporter).await?;
-            let spoiled =
-                mend(run, notes, exporter, &mut rows.connections[0], &tables, snapshot.position).boxed().await?;
-            if resume::forget(run, |place| spoiled.contains(&place)).await? {
-                return Ok(());
-            }
+    if let Some((notes, stream)) = CopyNotes::resume(run, stamp).await?.zip(stream) {
+        let spoiled = mend(run, notes, stream, &rows.connections[0], &tables, snapshot.position).boxed().await?;
+        if resume::forget(run, |place| spoiled.contains(&place)).await? {
+            return Ok(());
         }
-        None => drop(exporter),
     }
 
     let slot = known_slot.unwrap_or_else(|| SourceSlot { name: run.slots().own(), timeline });
     let snapshot = PartialCopy { slot, position: snapshot.position, history: stamp, tables: Vec::new() };
-    install(run, rows, snapshot, |run| catch_up(run, point).boxed()).boxed().await
+    install(run, rows, snapshot, taken_at, |run| catch_up(run, point).boxed()).boxed().await
 }
 
 fn is_followed(table: &MirroredTable) -> bool {
@@ -118,8 +119,8 @@ async fn publish(run: &mut SourceRun, origin: &mut OriginConnection, found: &[Fo
     run.slots().publish(origin, &added, &kept).await
 }
 
-async fn import(origin: &mut OriginConnection, snapshot: &ExportedSnapshot) -> Result<()> {
-    let name = escape_literal(&snapshot.name);
+async fn import(origin: &mut OriginConnection, snapshot_name: &str) -> Result<()> {
+    let name = escape_literal(snapshot_name);
     let sql = format!(
         "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT {name}; SET LOCAL enable_seqscan = off"
     );
@@ -130,7 +131,6 @@ async fn import(origin: &mut OriginConnection, snapshot: &ExportedSnapshot) -> R
 async fn divide(
     run: &SourceRun,
     mut first: OriginConnection,
-    snapshot: &ExportedSnapshot,
     tables: &[TableToCopy],
 ) -> Result<RowCopy<OriginConnection>> {
     let leaves = Vec::from_iter(
@@ -157,12 +157,14 @@ async fn divide(
             ranges.push_back(TableRange { table, end, range: LeafRange { leaf: leaf.clone(), condition } });
         }
     }
-    let mut connections = vec![first];
+    let [snapshot_name] = first.query_one("SELECT pg_export_snapshot()").await?;
+    let mut connections = vec![LeasedReader::new(run, first)];
     for _ in 1..all_pages.div_ceil(RANGE_PAGES).min(MAX_CONNECTIONS) {
         // A server that has no more connections to give is read over fewer.
         let Ok(mut connection) = OriginConnection::for_sql(&run.address()?).await else { break };
-        import(&mut connection, snapshot).await?;
-        connections.push(connection);
+        run.slots().enlist(&mut connection).await?;
+        import(&mut connection, &snapshot_name).await?;
+        connections.push(LeasedReader::new(run, connection));
     }
     Ok(RowCopy { tables: tables.to_vec(), sizes, ranges, connections })
 }

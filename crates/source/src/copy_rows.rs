@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
 use crate::changes::MirrorRows;
+use crate::lease::{LeasedReader, Renewable};
 use crate::postgres::describe::{FoundTable, quoted_name};
 use crate::resume::{CopyNotes, description_digest};
 use crate::run::{SourceRun, commit_patiently, table_in};
@@ -33,7 +34,7 @@ pub(crate) struct TableToCopy {
 }
 
 /// A connection that has the copy's snapshot.
-pub(crate) trait RangeReader: Send + 'static {
+pub(crate) trait RangeReader: Renewable {
     type Range: Send + Sync;
 
     /// Returns the query that reads the range.
@@ -70,7 +71,7 @@ pub(crate) struct RowCopy<R: RangeReader> {
     pub tables: Vec<TableToCopy>,
     pub sizes: Vec<EstimatedSize>,
     pub ranges: VecDeque<TableRange<R::Range>>,
-    pub connections: Vec<R>,
+    pub connections: Vec<LeasedReader<R>>,
 }
 
 /// What the readers of a copy share.
@@ -185,14 +186,14 @@ impl<R: RangeReader> RowCopy<R> {
 }
 
 impl<R: RangeReader> CopyReaders<R> {
-    async fn read_all(self: Arc<Self>, mut origin: R) -> Result<()> {
+    async fn read_all(self: Arc<Self>, origin: LeasedReader<R>) -> Result<()> {
         let next = || self.ranges.lock().pop_front();
         while let Some(range) = next() {
             let place = format!("copying {}", quoted_name(&self.targets[range.table].origin));
-            let rows = self.read_range(&mut origin, &range).await.map_err(|error| error.context(place))?;
+            let rows = self.read_range(&origin, &range).await.map_err(|error| error.context(place))?;
             self.note(&range, CommittedPart { rows, rest: None, is_last: true }).await?;
         }
-        origin.finish().await
+        origin.into_inner().await?.finish().await
     }
 
     async fn note(&self, range: &TableRange<R::Range>, part: CommittedPart) -> Result<()> {
@@ -205,11 +206,12 @@ impl<R: RangeReader> CopyReaders<R> {
     }
 
     /// Returns how many of its rows it has not noted.
-    async fn read_range(&self, origin: &mut R, range: &TableRange<R::Range>) -> Result<u64> {
+    async fn read_range(&self, origin: &LeasedReader<R>, range: &TableRange<R::Range>) -> Result<u64> {
         let target = &self.targets[range.table];
-        let sql = origin.prepare(&target.origin, &range.range).await?;
+        let sql = origin.lock().await?.prepare(&target.origin, &range.range).await?;
         // A reader that waits there for a lock must not keep out the one that holds it.
         let _turn = self.run.node.copy_readers.acquire().await.map_err(Error::internal)?;
+        let origin = &mut *origin.lock().await?;
         origin.ask(&sql).await?;
         let mut table = target.table.clone();
         let mut rows = MirrorRows::new(&self.run, &table, &target.origin)?;

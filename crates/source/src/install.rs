@@ -19,7 +19,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use silt_core::catalog::{MirroredTable, PartialCopy, SourceSlot};
 use silt_core::error::SqlState;
-use silt_core::{Result, TableId};
+use silt_core::{Result, TableId, UnixMillis};
 use silt_log::ddl::SourceEvent;
 use silt_log::{Alteration, Ddl};
 use silt_txn::Transaction;
@@ -30,18 +30,19 @@ use crate::run::{SourceRun, SourceSetback, table_in};
 use crate::{columns, rewrite, shard_copy};
 
 /// The `snapshot` lists no tables. What earlier tries have read must have been brought up to it.
+/// It has all that the server had committed by `taken_at`.
 /// `catch_up` follows the other tables to there, and returns the open transaction that has the last of their changes.
 pub(crate) async fn install(
     run: &mut SourceRun,
     rows: RowCopy<impl RangeReader>,
     snapshot: PartialCopy,
+    taken_at: UnixMillis,
     catch_up: impl FnOnce(&mut SourceRun) -> BoxFuture<'_, Result<Transaction, SourceSetback>>,
 ) -> Result<(), SourceSetback> {
     let PartialCopy { slot, position, .. } = snapshot.clone();
     let tables = rows.tables.clone();
     let is_new = |(table, _): &(TableToCopy, _)| run.source.partial_table(table.place).is_none();
     let (new, sizes): (Vec<_>, Vec<_>) = tables.iter().cloned().zip(rows.sizes.clone()).filter(is_new).unzip();
-    let taken_at = run.now();
     let rows_read = run.source.partial_copy.iter().flat_map(|it| &it.tables).map(|it| it.rows).sum();
     run.progress(|progress| progress.rows_copied = rows_read);
     let is_shard = run.source.options.shard_column.is_some();

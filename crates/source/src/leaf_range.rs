@@ -8,12 +8,19 @@ use silt_core::{Error, Result};
 
 use crate::changes::MirrorRows;
 use crate::copy_rows::RangeReader;
+use crate::lease::Renewable;
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::FoundLeaf;
 
 pub(crate) struct LeafRange {
     pub leaf: FoundLeaf,
     pub condition: String,
+}
+
+impl Renewable for OriginConnection {
+    async fn renew(&mut self) -> Result<()> {
+        self.execute("SELECT").await
+    }
 }
 
 impl RangeReader for OriginConnection {

@@ -25,6 +25,7 @@ mod home;
 mod install;
 mod kafka;
 mod leaf_range;
+mod lease;
 mod look;
 mod manage;
 mod mend;

@@ -20,6 +20,7 @@ use crate::changes::MirrorRows;
 use crate::copy_rows::{RangeReader, TableToCopy, commit_batch, fill};
 use crate::followed::{FollowedTable, has_key_of};
 use crate::leaf_range::LeafRange;
+use crate::lease::LeasedReader;
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::FoundTable;
 use crate::postgres::pgoutput::{SentRow, SentShape, SentValue, StreamEvent};
@@ -71,7 +72,7 @@ pub(crate) async fn mend(
     run: &SourceRun,
     mut notes: CopyNotes,
     mut stream: OriginConnection,
-    reader: &mut OriginConnection,
+    reader: &LeasedReader<OriginConnection>,
     tables: &[TableToCopy],
     goal: u64,
 ) -> Result<Vec<usize>> {
@@ -80,7 +81,7 @@ pub(crate) async fn mend(
     let PartialCopy { slot, position, .. } = &notes.partial;
     run.slots().stream(&mut stream, &slot.name, *position).await?;
     // Only now is the slot held, so that nobody else can move it.
-    if let SlotState::Flawed(flaw) = slot::state_of(reader, &slot.name, *position).await? {
+    if let SlotState::Flawed(flaw) = slot::state_of(&mut *reader.lock().await?, &slot.name, *position).await? {
         return Err(Error::retry(flaw));
     }
     let resumed = tables.iter().filter(|table| run.source.partial_table(table.place).is_some());
@@ -92,7 +93,9 @@ pub(crate) async fn mend(
         goal,
         bytes: 0,
     };
-    let spoiled = match changes.mend_all(run, &mut notes, &mut stream, reader).boxed().await {
+    let outcome = changes.mend_all(run, &mut notes, &mut stream, reader).boxed().await;
+    let mut reader = reader.lock().await?;
+    let spoiled = match outcome {
         // A new start may well not meet it, as when the row that Silt cannot hold is gone.
         Err(error) if is_lasting(&error) || stream.has_lasting_error || reader.has_lasting_error => {
             // The reader may be of no more use. The sender then ends with its connection.
@@ -125,7 +128,7 @@ impl KeysToMend<'_> {
         run: &SourceRun,
         notes: &mut CopyNotes,
         stream: &mut OriginConnection,
-        reader: &mut OriginConnection,
+        reader: &LeasedReader<OriginConnection>,
     ) -> Result<Option<usize>> {
         let (mut heard_at, mut asked_at) = (Instant::now(), Instant::now());
         while self.received < self.goal {
@@ -204,7 +207,7 @@ impl KeysToMend<'_> {
         None
     }
 
-    async fn mend_gathered(&mut self, run: &SourceRun, reader: &mut OriginConnection) -> Result<()> {
+    async fn mend_gathered(&mut self, run: &SourceRun, reader: &LeasedReader<OriginConnection>) -> Result<()> {
         for table in self.tables.values_mut().filter(|table| !table.keys.is_empty()) {
             table.mend(run, reader).boxed().await?;
         }
@@ -235,7 +238,7 @@ impl<'a> MendedTable<'a> {
         Self { found: &table.found, sent: FollowedTable::new(table.place), keys: BTreeSet::new() }
     }
 
-    async fn mend(&mut self, run: &SourceRun, reader: &mut OriginConnection) -> Result<()> {
+    async fn mend(&mut self, run: &SourceRun, reader: &LeasedReader<OriginConnection>) -> Result<()> {
         let origin = &self.found.table;
         let keys = std::mem::take(&mut self.keys);
         let columns = Vec::from_iter(key_columns(origin));
@@ -252,6 +255,7 @@ impl<'a> MendedTable<'a> {
             let types =
                 Vec::from_iter(names.iter().map(|name| format!("(NULL::{}).{name}", leaf.quoted_name))).join(",");
             let condition = format!("({}) IN (VALUES ({types}),({values}))", names.join(","));
+            let reader = &mut *reader.lock().await?;
             let sql = reader.prepare(origin, &LeafRange { leaf: leaf.clone(), condition }).await?;
             reader.ask(&sql).await?;
             let mut is_done = false;

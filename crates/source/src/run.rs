@@ -221,8 +221,13 @@ impl SourceRun {
     /// good, the connection is ended before the slots and the publication are removed.
     pub async fn enlist(&self, origin: &mut OriginConnection) -> Result<()> {
         self.slots().enlist(origin).await?;
-        self.node.log().snapshot().await?.catalog.tasks.check(self.claim)?;
+        self.check_claim().await?;
         self.slots().take_over(origin).await
+    }
+
+    /// Fails if another run has taken this one's place, or the log cannot say.
+    pub async fn check_claim(&self) -> Result<()> {
+        self.node.log().snapshot().await?.catalog.tasks.check(self.claim).map(drop)
     }
 
     /// The schema and name in PostgreSQL of each table.

@@ -34,6 +34,7 @@ use super::server::{ServerState, executed_text, log_end};
 use super::witness::{FollowedPart, LogProbe, LogReader};
 use crate::changes::{MirrorRows, SentChange};
 use crate::copy_rows::{RangeReader, fill};
+use crate::lease::LeasedReader;
 use crate::row_sum::{RowSum, scan_mirror};
 use crate::run::{SourceRun, is_lasting, table_in};
 use crate::socket::{malformed, number};
@@ -102,6 +103,7 @@ impl MirrorComparison<'_> {
         if !found.obstacles.is_empty() || !has_same_columns(&table, &found.table) {
             return self.give_up(vec![place], "been altered").await;
         }
+        let reader = LeasedReader::new(self.run, reader);
         let patch = self.read_log(place, Some((&visible, &end))).boxed().await?;
         if !self.places.contains(&place) {
             return Ok(());
@@ -110,7 +112,7 @@ impl MirrorComparison<'_> {
         // Another shard may alter the table meanwhile, so all its sums are of rows as one version of it encodes them.
         self.add_gain(place, &[]).await?;
         let (mut rows, mut of_mirror) = self.gains.remove(&place).expect("it has just been given a gain");
-        match sum_of_server(reader, &table, patch, &mut rows).await {
+        match sum_of_server(reader.into_inner().await?, &table, patch, &mut rows).await {
             Ok((of_server, is_large)) => {
                 let _turn = if is_large { Some(self.run.node.comparers.acquire().await) } else { None };
                 let mut search = self.run.begin().await?;

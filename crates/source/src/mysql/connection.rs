@@ -24,8 +24,10 @@ const UTF8MB4: u8 = 45;
 const FULL_PACKET_BYTES: usize = 0xff_ffff;
 /// The server counts a closed connection until it notices, which for a reader of its log takes two heartbeats.
 const LONGEST_CLOSING: Duration = Duration::from_secs(2);
+/// How long the server keeps an idle connection that holds nothing.
+pub(super) const LONGEST_IDLE: Duration = Duration::from_secs(86_400);
 const SESSION: &str = "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', lock_wait_timeout = 2, net_write_timeout = 3600,
-    wait_timeout = 86400, sql_select_limit = 18446744073709551615, autocommit = 1 /*M! , max_statement_time = 0 */
+    sql_select_limit = 18446744073709551615, autocommit = 1 /*M! , max_statement_time = 0 */
     /*M!100300 , idle_transaction_timeout = 0, idle_readonly_transaction_timeout = 0 */ /*!80000 , max_execution_time = 0, information_schema_stats_expiry = 0 */";
 
 /// What is left to read of a message. Its numbers begin with their lowest byte.
@@ -100,7 +102,10 @@ impl MysqlConnection {
         loop {
             let opening = timeout(CONNECT_TIMEOUT, Box::pin(Self::log_in(address))).await;
             match opening.map_err(|_| broken("there was no answer in 10 s"))? {
-                Ok(mut connection) => return connection.execute(SESSION).await.map(|()| connection),
+                Ok(mut connection) => {
+                    connection.execute(&format!("{SESSION}, wait_timeout = {}", LONGEST_IDLE.as_secs())).await?;
+                    return Ok(connection);
+                }
                 Err(error) if is_one_too_many(&error) && began.elapsed() < LONGEST_CLOSING => {
                     sleep(began.elapsed()).await
                 }

@@ -6,12 +6,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::try_join_all;
 use silt_core::catalog::{MirrorState, OriginColumn, OriginTable};
 use silt_core::{ColumnType, Error, Result};
 
 use super::binlog::LogStart;
-use super::connection::{MysqlConnection, MysqlPacket, is_one_too_many};
+use super::connection::{LONGEST_IDLE, MysqlConnection, MysqlPacket, is_one_too_many};
 use super::describe::{describe, identifier, is_of};
 use super::gtids::GtidSet;
 use super::key_order::KeyOrder;
@@ -21,10 +23,13 @@ use super::values::{kind, spelled};
 use super::witness::LogProbe;
 use crate::changes::MirrorRows;
 use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableRange, TableToCopy};
+use crate::lease::{LEASE, LeasedReader, Renewable};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::{SourceRun, cannot_follow};
 
 const RANGE_BYTES: u64 = 32 << 20;
+/// A table's lock holds up its writers, and is needed for only a few round trips. So its [lease](crate::lease) is short.
+const LOCK_LEASE: Duration = Duration::from_secs(2);
 
 fn name_of(table: &OriginTable) -> String {
     format!("{}.{}", identifier(&table.schema), identifier(&table.name))
@@ -52,15 +57,15 @@ pub(super) async fn snapshot(
             Err(error) if is_one_too_many(&error) && !copy.connections.is_empty() => break,
             reader => reader?,
         };
-        copy.connections.push(SnapshotReader::new(reader).await?);
+        copy.connections.push(LeasedReader::new(run, SnapshotReader::new(reader).await?));
     }
     let tables = Vec::from_iter(copy.tables.iter().map(|table| &table.found.table));
     let (gtids, patches) =
-        match begin_with_patches(LogProbe { run, server }, origin, &tables, &mut copy.connections).await? {
+        match begin_with_patches(LogProbe { run, server }, origin, &tables, &copy.connections).await? {
             Some(patched) => patched,
             None => {
                 lock(origin, &tables).await?;
-                begin(&tables, &mut copy.connections).await?;
+                begin(&tables, &copy.connections).await?;
                 let gtids = executed(origin).await?;
                 unlock(origin).await?;
                 (gtids, Vec::new())
@@ -95,7 +100,7 @@ async fn begin_with_patches(
     probe: LogProbe<'_>,
     origin: &mut MysqlConnection,
     tables: &[&OriginTable],
-    readers: &mut [SnapshotReader],
+    readers: &[LeasedReader<SnapshotReader>],
 ) -> Result<Option<(GtidSet, Vec<TablePatch>)>> {
     let start = executed(origin).await?;
     let end_before = log_end(origin).await?;
@@ -127,24 +132,28 @@ async fn lock(origin: &mut MysqlConnection, tables: &[&OriginTable]) -> Result<(
         return Ok(());
     }
     // With these, InnoDB locks the tables too, and so waits for a prepared XA transaction that has lost its session.
-    origin.execute("SET autocommit = 0, innodb_table_locks = 1, innodb_lock_wait_timeout = 1").await?;
+    let settings = "autocommit = 0, innodb_table_locks = 1, innodb_lock_wait_timeout = 1";
+    origin.execute(&format!("SET {settings}, wait_timeout = {}", LOCK_LEASE.as_secs())).await?;
     let locked = origin.execute(&format!("LOCK TABLES {} READ", names.join(" READ, "))).await;
     locked.map_err(|error| error.context("waiting for the open or prepared transactions on its tables"))
 }
 
+/// It fails if the lock's lease has run out, since the connection has then ended.
 async fn unlock(origin: &mut MysqlConnection) -> Result<()> {
     origin.execute("UNLOCK TABLES").await?;
-    origin.execute("SET autocommit = 1").await
+    origin.execute(&format!("SET autocommit = 1, wait_timeout = {}", LONGEST_IDLE.as_secs())).await
 }
 
-async fn begin(tables: &[&OriginTable], readers: &mut [SnapshotReader]) -> Result<()> {
+async fn begin(tables: &[&OriginTable], readers: &[LeasedReader<SnapshotReader>]) -> Result<()> {
     let reads = Vec::from_iter(tables.iter().map(|table| format!("SELECT 1 FROM {} WHERE false", name_of(table))));
-    for reader in readers.iter_mut().filter(|_| !tables.is_empty()) {
+    let read_all = &reads.join(" UNION ALL ");
+    let begun = readers.iter().filter(|_| !tables.is_empty()).map(|reader| async move {
+        let mut reader = reader.lock().await?;
         reader.begin().await?;
         // From here on, DDL waits for the copy.
-        reader.origin.execute(&reads.join(" UNION ALL ")).await?;
-    }
-    Ok(())
+        reader.origin.execute(read_all).await
+    });
+    try_join_all(begun).await.map(drop)
 }
 
 /// A table whose key begins with an integer is divided evenly by that. The first and last ranges have no outer bound.
@@ -209,6 +218,7 @@ impl SnapshotReader {
         origin.execute("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ").await?;
         // Should the server sort after all, it must be by the whole of each key.
         origin.execute("SET max_sort_length = 65535").await?;
+        origin.execute(&format!("SET wait_timeout = {0}, net_write_timeout = {0}", LEASE.as_secs())).await?;
         Ok(Self {
             origin,
             patch: Arc::default(),
@@ -241,6 +251,12 @@ impl SnapshotReader {
             }
         }
         Ok(false)
+    }
+}
+
+impl Renewable for SnapshotReader {
+    async fn renew(&mut self) -> Result<()> {
+        self.origin.execute("DO 0").await
     }
 }
 

@@ -132,6 +132,7 @@ async fn copy(
     if resume::forget(run, |_| has_restarted).await? {
         return Ok(());
     }
+    let taken_at = run.now();
     let (goal, rows) = snapshot(run, &mut origin, server).await?;
     let changed = rows.tables.iter().filter(|it| resume::has_changed(run, it.place, &it.found.table));
     let changed = Vec::from_iter(changed.map(|it| it.place));
@@ -153,7 +154,7 @@ async fn copy(
     let name = run.source.slot.as_ref().map_or_else(|| run.slots().own(), |slot| slot.name.clone());
     let slot = SourceSlot { name, timeline: goal.text() };
     let snapshot = PartialCopy { slot, position: goal.position(), history: server.life, tables: Vec::new() };
-    install(run, rows, snapshot, |run| catch_up(run, proved, goal, at_goal).boxed()).boxed().await
+    install(run, rows, snapshot, taken_at, |run| catch_up(run, proved, goal, at_goal).boxed()).boxed().await
 }
 
 async fn catch_up(

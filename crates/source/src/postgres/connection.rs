@@ -8,13 +8,14 @@ use silt_core::{Error, Result};
 use tokio::time::timeout;
 
 use crate::address::OriginAddress;
+use crate::lease::LEASE;
 use crate::socket::{CONNECT_TIMEOUT, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
 use crate::tls::{TlsMode, UNVERIFIED};
 
 pub(crate) const APPLICATION_NAME: &str = "silt";
 
 /// These make the copy and the log spell each value alike and in full, and the server read it back so, whatever the role's own settings are.
-const SESSION: [(&str, &str); 17] = [
+const SESSION: [(&str, &str); 16] = [
     ("application_name", APPLICATION_NAME),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
@@ -27,7 +28,6 @@ const SESSION: [(&str, &str); 17] = [
     ("row_security", "off"),
     ("statement_timeout", "0"),
     ("default_transaction_read_only", "off"),
-    ("idle_in_transaction_session_timeout", "0"),
     ("standard_conforming_strings", "on"),
     ("lock_timeout", "30s"),
     ("jit", "off"),
@@ -150,7 +150,12 @@ impl OriginConnection {
         let mut connection =
             Self { socket, session: OriginSession::default(), prepared: Vec::new(), has_lasting_error: false };
         let parameters = [("user", &**user), ("database", &**database), ("replication", replication)];
-        connection.send(|out| frontend::startup_message(parameters.into_iter().chain(SESSION), out)).await?;
+        let lease = LEASE.as_millis().to_string();
+        let mut leases = vec![("idle_in_transaction_session_timeout", &*lease)];
+        // This ends a query whose rows are not read. A stream holds no lock, and has the server's `wal_sender_timeout`.
+        leases.extend((replication == "off").then_some(("tcp_user_timeout", &*lease)));
+        let parameters = parameters.into_iter().chain(SESSION).chain(leases);
+        connection.send(|out| frontend::startup_message(parameters, out)).await?;
         connection.log_in(address).await.map(|()| connection)
     }
 
