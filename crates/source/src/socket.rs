@@ -18,6 +18,8 @@ use crate::tls::system_vouches_for;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// How long the server keeps the snapshot of a silent source. The module `lease` says why.
+pub(crate) const LEASE: Duration = Duration::from_secs(60);
 /// A node has hundreds of quiet connections, so only a busy one gets a large buffer.
 const MIN_READ_BYTES: usize = 8 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;

@@ -5,6 +5,7 @@ import glob
 import os
 
 import psycopg
+
 from harness import Cluster, case, until
 
 FACTS, DAYS = 200_000, 50

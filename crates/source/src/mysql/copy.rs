@@ -23,9 +23,10 @@ use super::values::{kind, spelled};
 use super::witness::LogProbe;
 use crate::changes::MirrorRows;
 use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableRange, TableToCopy};
-use crate::lease::{LEASE, LeasedReader, Renewable};
+use crate::lease::{LeasedReader, Renewable};
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::{SourceRun, cannot_follow};
+use crate::socket::LEASE;
 
 const RANGE_BYTES: u64 = 32 << 20;
 /// A table's lock holds up its writers, and is needed for only a few round trips. So its [lease](crate::lease) is short.

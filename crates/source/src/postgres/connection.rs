@@ -8,8 +8,7 @@ use silt_core::{Error, Result};
 use tokio::time::timeout;
 
 use crate::address::OriginAddress;
-use crate::lease::LEASE;
-use crate::socket::{CONNECT_TIMEOUT, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
+use crate::socket::{CONNECT_TIMEOUT, LEASE, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
 use crate::tls::{TlsMode, UNVERIFIED};
 
 pub(crate) const APPLICATION_NAME: &str = "silt";
