@@ -81,10 +81,26 @@ impl Rights {
         Self { lag, ..self }
     }
 
-    /// Whether the role could itself read whatever its query reads through views. If not, `EXPLAIN` must show no values.
+    /// Whether the role could itself read every row that its query reads through views. If not, `EXPLAIN` must show no values.
     pub fn sees_through_views(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> bool {
         let directly = |read: &RelationRead| RelationRead { through: None, is_named: true, ..read.clone() };
-        self.check(&reads.iter().map(directly).collect(), catalog).is_ok()
+        let sees_less = |read: &RelationRead| {
+            let is_lent = read.reader(self.role, self.past.as_ref().map_or(catalog, |past| &past.now)) != self.role;
+            let present = self.present.as_deref().filter(|_| self.past.is_none());
+            let is_bound = |table: &Arc<Table>| {
+                self.is_bound(&RelationRead { through: None, ..read.clone() }, table, catalog)
+                    || present.is_some_and(|now| now.successor_of(table).is_some_and(|it| now.is_bound(self.role, it)))
+            };
+            is_lent && catalog.table_named(&read.name).is_some_and(is_bound)
+        };
+        self.check(&reads.iter().map(directly).collect(), catalog).is_ok() && !reads.iter().any(sees_less)
+    }
+
+    fn is_bound(&self, read: &RelationRead, table: &Table, catalog: &Catalog) -> bool {
+        match &self.past {
+            Some(past) => past.policies_for(read.reader(self.role, &past.now), table, read.through.is_some()).binds(),
+            None => catalog.is_bound(read.reader(self.role, catalog), table),
+        }
     }
 
     /// `catalog` is the one in which the plan's names were resolved.
@@ -104,11 +120,7 @@ impl Rights {
     /// The planner has applied the policies of `catalog`. This refuses a read for which that is not enough.
     fn check_policies(&self, read: &RelationRead, table: &Table, catalog: &Catalog) -> Result<()> {
         let name = &table.name;
-        let is_bound = || match &self.past {
-            Some(past) => past.policies_for(read.reader(self.role, &past.now), table, read.through.is_some()).binds(),
-            None => catalog.is_bound(read.reader(self.role, catalog), table),
-        };
-        if self.wants_every_row && is_bound() {
+        if self.wants_every_row && self.is_bound(read, table, catalog) {
             return Err(denied(format!("query would be affected by row-level security policy for table \"{name}\"")));
         }
         let Some(present) = self.present.as_ref().filter(|_| self.past.is_none()) else { return Ok(()) };

@@ -134,7 +134,10 @@ impl Catalog {
 
     /// What is to be kept of a table that the entry at `at` is about to drop or truncate.
     pub fn departing(&self, at: Lsn, id: TableId) -> DepartedTable {
-        let table = self.tables[&id].clone();
+        let mut table = self.tables[&id].clone();
+        if !table.row_security.policies.is_empty() {
+            Arc::make_mut(&mut table).row_security = Arc::new(self.detached(&self.tables[&id].row_security));
+        }
         let tablets = Vec::from_iter(self.tablets_of(&table).cloned());
         // A tablet departs only once.
         let stand_in = TableId(tablets[0].id.0);

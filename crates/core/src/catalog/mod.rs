@@ -60,7 +60,8 @@ pub use self::load::{BulkLoad, Load, TableCopy};
 pub use self::member::{Member, MemberState, PoolName, Role};
 pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
 pub use self::policy::{
-    POLICY_ROW, Policy, PolicyCondition, PolicyEdit, RelationIdentity, RolePolicies, RowSecurity, only_readable,
+    POLICY_ROW, Policy, PolicyCondition, PolicyEdit, RelationIdentity, RelationShape, RolePolicies, RowSecurity,
+    only_readable,
 };
 pub use self::pool::{Pool, PoolEdit, PoolState};
 pub use self::relation::{Annotations, OnCommit, View};

@@ -36,6 +36,16 @@ pub struct RowSecurity {
     /// By name.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub policies: OrdMap<String, Arc<Policy>>,
+    /// What its subqueries read when its table departed, or was copied. From then on DDL no longer keeps their texts in step.
+    pub written_for: BTreeMap<RelationName, RelationShape>,
+}
+
+/// As much of a relation as decides what the names in a subquery mean.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RelationShape {
+    Table(TableId, Arc<Schema>),
+    /// The text of its query.
+    View(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,6 +82,17 @@ pub enum PolicyEdit {
     Switch { is_enabled: bool, is_forced: bool },
     Put(String, Arc<Policy>),
     Drop(String),
+}
+
+impl PolicyCondition {
+    /// What stands for one that can no longer mean what it did. To leave a restrictive policy out would show more.
+    pub fn passing_no_row() -> Self {
+        Self {
+            query: View::new("SELECT true WHERE false".into(), BTreeMap::new()),
+            columns: Vec::new(),
+            meant: BTreeMap::new(),
+        }
+    }
 }
 
 impl Policy {
@@ -118,7 +139,7 @@ impl RowSecurity {
 
     pub fn with_each(&self, change: impl Fn(&Policy) -> Policy) -> Self {
         let policies = self.policies.iter().map(|(name, policy)| (name.clone(), Arc::new(change(policy)))).collect();
-        Self { policies, ..*self }
+        Self { policies, written_for: self.written_for.clone(), ..*self }
     }
 
     /// Follows an `ALTER TABLE`.
@@ -159,6 +180,20 @@ impl Catalog {
             Relation::Table(id) => RelationIdentity::Table(self.tables[id].identity()),
             Relation::View(view) => RelationIdentity::View(view.id),
         })
+    }
+
+    pub fn shape_of(&self, name: &RelationName) -> Option<RelationShape> {
+        Some(match self.names.get(name)? {
+            Relation::Table(id) => RelationShape::Table(*id, self.tables[id].schema.clone()),
+            Relation::View(view) => RelationShape::View(view.query.clone()),
+        })
+    }
+
+    /// Policies of this catalog, for a table that is to leave it.
+    pub fn detached(&self, security: &RowSecurity) -> RowSecurity {
+        let used = security.policies.values().flat_map(|policy| policy.depends_on());
+        let written_for = used.filter_map(|name| Some((name.clone(), self.shape_of(name)?))).collect();
+        RowSecurity { written_for, ..security.clone() }
     }
 
     /// The condition with its names bound to what they meant, if all of that still exists.

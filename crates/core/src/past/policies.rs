@@ -23,11 +23,19 @@ impl PastPolicies {
 }
 
 impl Past {
-    /// Views are today's, so these policies of then hide what they did only if each view under them is as it was.
-    pub fn check_views_under(&self, policies: &RolePolicies, table: &RelationName) -> Result<()> {
+    /// Views are today's, and a table lacks the columns that have been dropped. So these policies of then hide what they did only if
+    /// each relation under them is as it was.
+    pub fn check_relations_under(&self, policies: &RolePolicies, table: &RelationName) -> Result<()> {
         let mut pending = Vec::from_iter(policies.iter().flat_map(|policy| policy.depends_on()));
         let mut seen = BTreeSet::new();
         while let Some(name) = pending.pop() {
+            if let Some(used) = self.then.table_named(name)
+                && self.visible_part(used)?.schema.visible_columns().len() < used.schema.visible_columns().len()
+            {
+                return Err(denied(format!(
+                    "permission denied for relation {table}: its policy read {name}, which has lost a column since"
+                )));
+            }
             let Some(then) = self.then.view_named(name).filter(|_| seen.insert(name)) else { continue };
             let is_unchanged =
                 self.now.view_named(name).is_some_and(|now| (now.id, now.is_invoker) == (then.id, then.is_invoker))

@@ -121,13 +121,9 @@ impl PolicyDdl {
     }
 }
 
-/// A policy whose subquery has lost its table passes no row, since to leave a restrictive one out would show more.
+/// A policy whose subquery has lost its table passes no row.
 fn inherited(catalog: &Catalog, security: &RowSecurity) -> Vec<PolicyEdit> {
-    let no_row = || PolicyCondition {
-        query: View::new("SELECT true WHERE false".into(), Default::default()),
-        columns: Vec::new(),
-        meant: Default::default(),
-    };
+    let no_row = PolicyCondition::passing_no_row;
     let put = |(name, old): (&String, &Arc<Policy>)| {
         let exists = |role: &RoleId| *role == RoleId::PUBLIC || catalog.access.roles.contains_key(role);
         let roles: BTreeSet<_> = old.roles.iter().copied().filter(exists).collect();

@@ -12,7 +12,7 @@
 //! So each statement comes with its premises, which are checked at its place in the transaction. If they all hold, the DDL
 //! does in the log just what it did in the transaction's own copy of the catalog. Otherwise nothing is committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Object, RoleId};
@@ -299,6 +299,10 @@ impl Ddl {
             },
             Self::Sequence(SequenceDdl::SetOwner { name, owner, .. }) => vec![identity(name), role(owner)],
             Self::Sequence(SequenceDdl::Remove { name, .. }) => vec![identity(name)],
+            Self::Policy(PolicyDdl { table, change: PolicyChange::Inherit(security) }) => {
+                let used = BTreeSet::from_iter(security.policies.values().flat_map(|policy| policy.depends_on()));
+                [identity(table)].into_iter().chain(used.into_iter().map(definition)).collect()
+            }
             Self::Policy(PolicyDdl { table, change }) => {
                 let (roles, condition) = match change {
                     PolicyChange::Create { roles, condition, .. } => (Some(roles), condition.as_ref()),

@@ -54,7 +54,7 @@ impl Relations<'_> {
             Some(past) => {
                 let policies =
                     past.policies_for(read.reader(self.settings.role, &past.now), table, read.through.is_some());
-                policies.then.iter().try_for_each(|then| past.check_views_under(then, &table.name))?;
+                policies.then.iter().try_for_each(|then| past.check_relations_under(then, &table.name))?;
                 (policies.then, policies.today)
             }
             None => (scope.catalog.policies_for(read.reader(self.settings.role, &scope.catalog), table), Vec::new()),

@@ -207,10 +207,10 @@ impl PastStatement<'_> {
         self.create(&name, &origin, &table, sharing).await?;
         // Default privileges may open the clone to the very roles from which its original hides rows.
         let security = match past.later(&table).filter(|later| later.row_security.is_enabled) {
-            Some(later) => Arc::new(later.row_security.with_each(|policy| policy.moved(later, &table))),
-            None => table.row_security.clone(),
+            Some(later) => past.now.detached(&later.row_security.with_each(|policy| policy.moved(later, &table))),
+            None => origin.catalog().detached(&table.row_security),
         };
-        self.inherit(&name, security).await?;
+        self.inherit(&name, &security).await?;
         self.adopt(origin, &table, name, AdoptionKind::Clone, None).await.map(|()| notice)
     }
 
@@ -327,12 +327,13 @@ impl PastStatement<'_> {
         let notice = notice.map(|why| format!("\"{name}\" has none of its grants, because {why}"));
         acl.grants.retain(|_, _| doubt.is_none());
         self.create(&name, &origin, &table, CounterSharing::Undrop).await?;
-        self.inherit(&name, table.row_security.clone()).await?;
+        self.inherit(&name, &table.row_security).await?;
         self.adopt(origin, &table, name, kind, Some(acl)).await.map(|()| notice)
     }
 
-    async fn inherit(&mut self, name: &RelationName, security: Arc<RowSecurity>) -> Result<()> {
+    async fn inherit(&mut self, name: &RelationName, security: &RowSecurity) -> Result<()> {
         if *security != RowSecurity::default() {
+            let security = Arc::new(super::policy_reshaping::reattached(security, &*self.workspace.catalog().await?));
             self.workspace.push_ddl(Ddl::policy(name, PolicyChange::Inherit(security))).await?;
         }
         Ok(())

@@ -1,8 +1,11 @@
 //! Keeps policies in step with the columns that they use, as [views](super::reshaping) are.
 
-use silt_core::catalog::{Catalog, Table};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use silt_core::catalog::{Catalog, Policy, PolicyCondition, RelationShape, RowSecurity, Table};
 use silt_core::error::SqlState;
-use silt_core::{Error, RelationName, Result};
+use silt_core::{Error, RelationName, Result, Schema};
 use silt_log::Ddl;
 use silt_log::ddl::PolicyChange;
 use silt_txn::workspace::Workspace;
@@ -47,6 +50,49 @@ pub(super) async fn follow_reshaping(
         workspace.push_ddl(Ddl::policy(&table.name, PolicyChange::Rewrite { name: name.clone(), query })).await?;
     }
     Ok(())
+}
+
+/// Makes [detached](Catalog::detached) policies follow whatever has since happened to the relations that they read. One that cannot
+/// passes no row.
+pub(super) fn reattached(security: &RowSecurity, catalog: &Catalog) -> RowSecurity {
+    let followed = |old| follow_since(old, security, catalog).unwrap_or_else(PolicyCondition::passing_no_row);
+    let present =
+        security.with_each(|policy| Policy { condition: policy.condition.clone().map(followed), ..policy.clone() });
+    RowSecurity { written_for: Default::default(), ..present }
+}
+
+fn follow_since(old: PolicyCondition, security: &RowSecurity, catalog: &Catalog) -> Option<PolicyCondition> {
+    let mut condition = catalog.bound_again(&old)?;
+    let (then, now) = (old.query.bindings(), condition.query.bindings());
+    let mut changes = Vec::new();
+    for (name, old_name) in BTreeMap::from_iter(now.values().zip(then.values())) {
+        match (security.written_for.get(old_name)?, catalog.table_named(name)) {
+            (RelationShape::Table(id, schema), Some(table)) if *id == table.id && *schema != table.schema => {
+                changes.push((Table { schema: schema.clone(), ..Table::clone(table) }, table));
+            }
+            // The ids of another copy's columns say nothing.
+            (RelationShape::Table(_, schema), Some(table)) if column_names(schema).eq(column_names(&table.schema)) => {}
+            (shape, _) if Some(shape) == catalog.shape_of(name).as_ref() => {}
+            _ => return None,
+        }
+    }
+    // Each change is judged among the other tables as they were before it.
+    let mut before = catalog.clone();
+    before.tables.extend(changes.iter().map(|(old, _)| (old.id, Arc::new(old.clone()))));
+    for (old, table) in changes {
+        let reshaping = Reshaping::of_table(&old, table);
+        match reshaping.effect_on(&condition.query, &before).ok()? {
+            Effect::None => {}
+            Effect::Rebinds => condition.query = rewritten(&condition.query, &reshaping, &table.name).ok()??,
+            Effect::Breaks => return None,
+        }
+        before.tables.insert(table.id, table.clone());
+    }
+    Some(condition)
+}
+
+fn column_names(schema: &Schema) -> impl Iterator<Item = &String> {
+    schema.visible_columns().iter().map(|column| &column.name)
 }
 
 /// `DROP COLUMN … CASCADE`: drops the policies that use the columns which `after` lacks.
