@@ -184,7 +184,8 @@ impl PeekedRow {
     }
 }
 
-/// Figures for planning. Those of rows are exact at the LSN that was asked for; the others are the latest.
+/// Figures for planning. The counts are exact at the LSN that was asked for. The sizes and the time are a replica's latest, so no
+/// result may depend on them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TabletStats {
     /// Live and dead.

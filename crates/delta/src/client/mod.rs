@@ -148,7 +148,8 @@ impl DeltaClient {
         self.replicas.settings.peek_after
     }
 
-    /// For a table with a `version_column`: the version of each key that is deleted, at `at` or a little later.
+    /// For a table with a `version_column`: the version at which each key was deleted, as of `at`. None of the keys may have a
+    /// live row then.
     pub async fn deleted_versions(
         &self,
         catalog: &Catalog,

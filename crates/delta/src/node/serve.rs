@@ -285,6 +285,8 @@ impl ReadRequest for GetJobInput {
 }
 
 impl ReadRequest for DeletedVersions {
+    const MAY_REHYDRATE: bool = true;
+
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
         let versions = mailbox.read(|tablet| tablet.deleted_versions(at, &self.keys))?;
         mailbox.mark_dirty();

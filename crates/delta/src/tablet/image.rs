@@ -21,7 +21,8 @@ use super::DeltaTablet;
 use super::chunk::{Chunk, ColumnTypes, Slice};
 use super::files::BaseFile;
 use super::key_map::RowPointer;
-use super::keys::{self, KeyList, Markers};
+use super::keys::{self, KeyList};
+use super::markers::Markers;
 use super::partition::Partition;
 use super::rewrite::JobStart;
 use super::steps::SavedStep;
@@ -91,12 +92,11 @@ struct ChunkHeader {
     open: bool,
 }
 
-/// What a tablet keeps for an open checkpoint. Rows and tombstones stay in the tablet until the checkpoint ends. A swap
-/// may drop markers and a job's dead keys before then, so the image has its own references to those.
+/// What a tablet keeps for an open checkpoint. Rows, tombstones and markers stay in the tablet until the checkpoint
+/// ends. A swap may drop a job's dead keys before then, so the image has its own references to those.
 pub struct TabletImage {
     pub checkpoint_lsn: Lsn,
     header: ImageHeader,
-    markers: imbl::Vector<Marker>,
     died: BTreeMap<JobId, imbl::Vector<Bytes>>,
 }
 
@@ -113,34 +113,35 @@ impl DeltaTablet {
     }
 
     fn image_at(&self, checkpoint_lsn: Lsn) -> TabletImage {
-        let ImageHeader { chunks, mut streams, .. } = self.parts_at(checkpoint_lsn);
-        streams.insert(0, (Stream::Markers(self.id), self.markers.numbers()));
+        let ImageHeader { chunks, first_marker, mut streams, .. } = self.parts_at(checkpoint_lsn);
         streams.extend(self.jobs.iter().map(|(&id, job)| (Stream::Died(id), 0..job.died.len() as u64)));
         streams.retain(|(_, items)| !items.is_empty());
         let header = ImageHeader {
             next_serial: self.next_serial,
             chunks,
             jobs: self.jobs.iter().map(|(&id, job)| (id, job.inputs.clone())).collect(),
-            first_marker: self.markers.numbers().start,
+            first_marker,
             unfolded_since: self.unfolded_since,
             streams,
         };
         let died = self.jobs.iter().map(|(&id, job)| (id, job.died.clone())).collect();
-        TabletImage { checkpoint_lsn, header, markers: self.markers.list().clone(), died }
+        TabletImage { checkpoint_lsn, header, died }
     }
 
     pub fn header(&self, checkpoint_lsn: Lsn) -> Result<&ImageHeader> {
         Ok(&self.image(checkpoint_lsn)?.header)
     }
 
-    /// The header for a pin's LSN, at which no image was captured. It omits jobs and markers, so a tablet restored from
-    /// it can only be read.
+    /// The header for a pin's LSN, at which no image was captured. It omits jobs, so a tablet restored from it can only
+    /// be read.
     pub fn header_for_reading(&self, at: Lsn) -> Result<ImageHeader> {
         self.check(at).map(|()| self.parts_at(at))
     }
 
     fn parts_at(&self, at: Lsn) -> ImageHeader {
-        let (mut chunks, mut streams) = (Vec::new(), Vec::new());
+        let markers = self.markers.numbers_at(at);
+        let mut streams = vec![(Stream::Markers(self.id), markers.clone())];
+        let mut chunks = Vec::new();
         for chunk in self.chunks.values().filter(|chunk| chunk.life.contains(at)) {
             let (id, hashes, column_types, rows) =
                 (chunk.id, chunk.hashes, chunk.column_types.clone(), chunk.rows.at(at));
@@ -157,7 +158,7 @@ impl DeltaTablet {
             next_serial: self.next_serial,
             chunks,
             jobs: Vec::new(),
-            first_marker: 0,
+            first_marker: markers.start,
             unfolded_since: None,
             streams,
         }
@@ -174,10 +175,7 @@ impl DeltaTablet {
                 let positions = self.tombstones(part).and_then(|tombstones| tombstones.get(narrow));
                 positions.map(|positions| Excerpt::Ready(Items::Tombstones(positions.to_vec())))
             }
-            Stream::Markers(_) => {
-                let image = self.image(checkpoint_lsn)?;
-                keys::excerpt(&image.markers, image.header.first_marker, items).map(Items::Markers).map(Excerpt::Ready)
-            }
+            Stream::Markers(_) => self.markers.get(&items).map(Items::Markers).map(Excerpt::Ready),
             Stream::Died(job) => self
                 .image(checkpoint_lsn)?
                 .died
@@ -252,7 +250,7 @@ impl DeltaTablet {
                     positions.into_iter().skip(skip).try_for_each(|position| tombstones.push(Lsn::ZERO, position))?;
                 }
                 (Stream::Markers(_), Items::Markers(markers)) => {
-                    markers.into_iter().skip(skip).for_each(|marker| self.markers.push(marker));
+                    markers.into_iter().skip(skip).for_each(|marker| self.markers.push(Lsn::ZERO, marker));
                 }
                 (Stream::Died(job), Items::Died(keys)) => {
                     let job = self.jobs.get_mut(&job).expect("the header has its jobs");

@@ -24,6 +24,7 @@ mod key_map;
 mod keys;
 mod locate;
 mod lookahead;
+mod markers;
 mod merged;
 mod partition;
 mod peek;
@@ -55,8 +56,8 @@ pub use self::dead::{NewPageFile, PageFile};
 use self::files::BaseFile;
 use self::image::TabletImage;
 use self::key_map::KeyMap;
-use self::keys::Markers;
 pub use self::lookahead::{BatchContext, Write};
+use self::markers::Markers;
 pub use self::merged::{IndexMerge, LevelFile, MergeTerms, MergedIndex};
 pub use self::peek::{WaitingStep, must_wait};
 pub use self::read::Found;
@@ -138,7 +139,7 @@ impl DeltaTablet {
             keys: KeyMap::default(),
             lingering: VecDeque::new(),
             has_keys: true,
-            markers: Markers::default(),
+            markers: Markers::new(0),
             files: BTreeMap::new(),
             merged: MergedIndex::default(),
             jobs: BTreeMap::new(),
@@ -180,7 +181,8 @@ impl DeltaTablet {
         for file in self.files.values_mut().filter(|file| file.life.is_alive()) {
             file.life.retired = Some(lsn);
         }
-        let unneeded = (self.take_keys(), std::mem::take(&mut self.markers), std::mem::take(&mut self.jobs));
+        self.markers.retire(lsn);
+        let unneeded = (self.take_keys(), std::mem::take(&mut self.jobs));
         self.deferred_drops.push(Box::new(unneeded));
         self.life.retired = Some(lsn);
     }
@@ -200,7 +202,8 @@ impl DeltaTablet {
         }
         let chunks = self.chunks.extract_if(.., |_, chunk| chunk.life.ended_by(horizon));
         let files = self.files.extract_if(.., |_, file| file.life.ended_by(horizon));
-        self.deferred_drops.push(Box::new((image, Vec::from_iter(chunks), Vec::from_iter(files))));
+        let markers = self.markers.release(horizon);
+        self.deferred_drops.push(Box::new((image, Vec::from_iter(chunks), Vec::from_iter(files), markers)));
         std::mem::take(&mut self.deferred_drops)
     }
 
@@ -210,11 +213,7 @@ impl DeltaTablet {
     }
 
     pub fn usage(&self) -> TabletUsage {
-        let mut usage = TabletUsage {
-            delta_bytes: self.markers.size_bytes(),
-            needs_sweeping: self.needs_sweeping(),
-            ..TabletUsage::default()
-        };
+        let mut usage = TabletUsage { needs_sweeping: self.needs_sweeping(), ..TabletUsage::default() };
         let mut count = |life: Lifetime, (current, history): (u64, u64)| {
             if life.is_alive() {
                 usage.delta_bytes += current;
@@ -224,6 +223,7 @@ impl DeltaTablet {
             usage.retained_bytes += history;
         };
         count(self.life, self.keys.size_bytes());
+        count(self.life, self.markers.size_bytes());
         for file in self.files.values() {
             count(file.life, file.tombstones.size_bytes(file.published.now()));
         }

@@ -8,10 +8,10 @@ use silt_core::error::SqlState;
 use silt_core::{ChunkId, ColumnId, Error, FileId, JobId, Lsn, PartId, Position, Result};
 use silt_part::index::Key;
 
+use super::DeltaTablet;
 use super::chunk::{Chunk, Slice};
-use super::probe::{NOW, Probe};
+use super::probe::Probe;
 use super::tombstones::Tombstones;
-use super::{DeltaTablet, keys};
 use crate::{ChunkView, Fetched, Marker, TabletStats, TabletView, Want};
 
 const MARKER_REPLY_BYTES: usize = 4 << 20;
@@ -43,13 +43,14 @@ impl DeltaTablet {
 
     pub fn stats(&self, at: Lsn) -> Result<TabletStats> {
         self.check(at)?;
-        let (usage, markers) = (self.usage(), self.markers.numbers());
+        let (usage, markers) = (self.usage(), self.markers.numbers_at(at));
+        let before_split = self.chunks_at(at).take_while(|chunk| self.straddles_split(chunk));
         Ok(TabletStats {
             chunk_rows: self.chunks_at(at).map(|chunk| u64::from(chunk.rows.at(at))).sum(),
             chunk_dead: self.chunks_at(at).map(|chunk| u64::from(chunk.tombstones.count_at(at))).sum(),
             file_dead: self.file_dead(at),
             markers: markers.end - markers.start,
-            rows_before_split: self.chunks_before_split().map(|chunk| u64::from(chunk.rows.now())).sum(),
+            rows_before_split: before_split.map(|chunk| u64::from(chunk.rows.at(at))).sum(),
             delta_bytes: usage.delta_bytes,
             chunk_bytes: usage.chunk_bytes,
             retained_bytes: usage.retained_bytes,
@@ -119,16 +120,13 @@ impl DeltaTablet {
         }
     }
 
-    /// The version that a change must reach to bring each key back, as things stand now, which is `at` or later.
-    /// `None` for a key that is live or unknown.
+    /// The version that a change had to reach at `at` to bring each key back, or `None` for an unknown key. None of the keys may
+    /// have had a live row then.
     pub fn deleted_versions(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<i64>>> {
         self.check(at)?;
         let keys = Vec::from_iter(keys.iter().map(|key| Key::of(key)));
-        let version = |(key, probe): (&Key<'_>, Probe)| {
-            let is_live = probe.live.is_some() || self.keys.get(key.hash, key.bytes, &self.chunks).is_some();
-            self.markers.version(key.bytes).or(probe.version).filter(|_| !is_live)
-        };
-        Ok(keys.iter().zip(self.probe(NOW, &keys)?).map(version).collect())
+        let version = |(key, probe): (&Key<'_>, Probe)| self.markers.version_at(at, key.bytes).or(probe.version);
+        Ok(keys.iter().zip(self.probe(at, &keys)?).map(version).collect())
     }
 
     /// The tablet as an open job found it, and the numbers of the markers that it took.
@@ -142,8 +140,7 @@ impl DeltaTablet {
 
     /// The first of these markers, and as many more as fit in one reply.
     pub fn markers(&self, numbers: Range<u64>) -> Result<Vec<Marker>> {
-        let mut markers =
-            keys::excerpt(self.markers.list(), self.markers.numbers().start, numbers).ok_or_else(job_closed)?;
+        let mut markers = self.markers.get(&numbers).ok_or_else(job_closed)?;
         let mut size_bytes = 0;
         markers.retain(|marker| {
             let has_room = size_bytes < MARKER_REPLY_BYTES;

@@ -114,7 +114,11 @@ impl DeltaTablet {
 
     /// The live chunks that straddle split ranges. They are older than all others.
     pub(super) fn chunks_before_split(&self) -> impl Iterator<Item = &Chunk> {
-        self.live_chunks().take_while(|chunk| !self.split_ranges.iter().any(|(range, _)| range.covers(chunk.hashes)))
+        self.live_chunks().take_while(|chunk| self.straddles_split(chunk))
+    }
+
+    pub(super) fn straddles_split(&self, chunk: &Chunk) -> bool {
+        !self.split_ranges.iter().any(|(range, _)| range.covers(chunk.hashes))
     }
 
     pub(super) fn open_job(&mut self, job: &Job, inputs: JobStart) {
@@ -203,7 +207,7 @@ impl DeltaTablet {
         let before_serial = self.live_chunks().next().map_or(self.next_serial, |chunk| chunk.id.serial);
         self.keys.end_fold(before_serial, live_rows);
         self.lingering.push_back(Lingering { swapped_at: lsn, before_serial, sweeps_left: SWEEPS_TO_LINGER });
-        self.deferred_drops.push(Box::new(self.markers.end_fold(inputs.markers_end)));
+        self.markers.end_fold(lsn, inputs.markers_end);
     }
 
     /// Gives a tablet the files of the load that it was born of. `indexes` and `dead` are those of the files, in order.
@@ -246,7 +250,7 @@ impl DeltaTablet {
             children[child_for(base.file.hashes)?].files.insert(id, base.clone());
         }
         for marker in self.markers.list() {
-            children[self.keys.partition().range_of(KeyHash::of(&marker.key))].markers.push(marker.clone());
+            children[self.keys.partition().range_of(KeyHash::of(&marker.key))].markers.push(lsn, marker.clone());
         }
         for (range, child) in children.iter_mut().enumerate() {
             child.keys = self.keys.take_child(range, child.live_chunks().map(|chunk| chunk.live_rows() as usize).sum());

@@ -145,7 +145,8 @@ impl DeltaTablet {
         let new = match action {
             Action::Delete => {
                 if let Some(version) = version {
-                    self.markers.push(Marker { key: Bytes::copy_from_slice(key), version, deleted_at: writing.at });
+                    let marker = Marker { key: Bytes::copy_from_slice(key), version, deleted_at: writing.at };
+                    self.markers.push(writing.lsn, marker);
                 }
                 None
             }

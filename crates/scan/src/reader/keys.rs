@@ -68,14 +68,14 @@ impl TableReader {
         waiting_for(|| format!("the key index of table {}", table.name), found).await
     }
 
-    /// For a table with a `version_column`: the version of each key that is deleted, at the snapshot or a little later.
+    /// For a table with a `version_column`: the version at which each key was deleted. None may have a row in the snapshot.
     pub async fn deleted_versions(
         &self,
         snapshot: &ReadSnapshot,
         table: TableId,
         keys: &[Bytes],
     ) -> Result<Vec<Option<i64>>> {
-        self.0.delta.deleted_versions(snapshot.catalog(), table, keys, snapshot.lsn()).await
+        self.0.delta.deleted_versions(&snapshot.catalog_for_delta(), table, keys, snapshot.lsn()).await
     }
 
     /// Finds the part and position of each key's live row. Keys that have no live row are left out.
