@@ -38,7 +38,7 @@ silt_core::settings! {
         /// Memory for the bitmaps that say which rows of base files are dead. Beyond it, their cold pages go to local
         /// disk. It gains an eighth of a node's memory beyond 16 GiB.
         pub dead_set_bytes: u64 = 256 * MIB,
-        /// Memory for columns that were read back from spilled chunks.
+        /// Memory for pages that were read back from spilled chunks.
         pub spill_cache_bytes: u64 = 256 * MIB,
         /// Memory for log entries that wait to be applied. When it is full, the node stops reading the log.
         pub queue_bytes: u64 = 512 * MIB,

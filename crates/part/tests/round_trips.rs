@@ -127,8 +127,7 @@ proptest! {
         prop_assert!(holds(&vector.take(&rows), &picked));
         let encoded = vector.to_bytes();
         let in_place = Vector::decode_rows(encoded.len(), &rows, |bytes, out| encoded.get(bytes).map(|it| out.extend(it)));
-        let has_exceptions = matches!(vector.values(), Values::Numerics(numerics) if numerics.exceptions.is_some());
-        prop_assert!(in_place.map_or(has_exceptions, |in_place| holds(&in_place, &picked)));
+        prop_assert!(holds(&in_place.unwrap(), &picked));
         prop_assert!(holds(&Vector::from_arrow(&vector.to_arrow_at(ty, &rows).unwrap()).unwrap(), &picked));
 
         let constant = Vector::constant(ty.class(), values[0].as_datum(), 3);

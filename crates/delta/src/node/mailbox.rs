@@ -25,7 +25,7 @@ use tokio::time::Instant;
 
 use super::bitmaps::BitmapDownload;
 use super::indexes::Download;
-use super::spill::ResidentChunks;
+use super::spilled_runs::ResidentChunks;
 use super::staged::StagedBatch;
 use crate::tablet::{BatchContext, DeltaTablet, TabletUsage, Write};
 

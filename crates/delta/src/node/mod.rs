@@ -35,6 +35,7 @@ mod saved_steps;
 mod serve;
 mod settling;
 mod spill;
+mod spilled_runs;
 pub(crate) mod staged;
 mod store_link;
 pub(crate) mod tail;
@@ -68,7 +69,8 @@ use self::progress::ReadProgress;
 use self::rehydrations::Rehydrations;
 pub use self::replay::{Replay, ReplayedJob};
 use self::replies::ReplyMemory;
-use self::spill::{ResidentChunks, Scratch};
+use self::spill::Scratch;
+use self::spilled_runs::ResidentChunks;
 use self::staged::StagedBatches;
 use self::watched_disk::DiskCalls;
 pub use self::workers::FOREGROUND_THREADS;
@@ -321,7 +323,7 @@ impl DeltaState {
     fn new(host: &Host, store: Store, name: NodeName, catalog: &Catalog, settings: DeltaSettings) -> Self {
         let disk_calls = Arc::<DiskCalls>::default();
         let host = &Host { disk: disk_calls.watch(host.disk.clone()), ..host.clone() };
-        let scratch = Arc::new(Scratch::new(host, settings.spill_cache_bytes));
+        let scratch = Arc::new(Scratch::new(host.disk.clone(), host.random.next_u64()));
         let report = DeltaReport {
             applied: Lsn::ZERO,
             budget_bytes: settings.budget_bytes,
@@ -335,7 +337,11 @@ impl DeltaState {
             host: host.clone(),
             indexes: Indexes::new(host, store.clone(), &settings, scratch.cold_reads.clone()),
             index_merges: IndexMerges::default(),
-            resident_chunks: Arc::new(ResidentChunks::new(scratch.clone(), settings.chunk_memory_bytes)),
+            resident_chunks: Arc::new(ResidentChunks::new(
+                scratch.clone(),
+                settings.chunk_memory_bytes,
+                settings.spill_cache_bytes,
+            )),
             staging: StagedBatches::new(scratch.clone(), settings.staged_memory_bytes),
             workers: Arc::new(Workers::new(settings.queue_bytes)),
             rehydrations: Rehydrations::default(),

@@ -27,6 +27,8 @@ const INLINE_BYTES: u64 = 256 << 10;
 const PART_BYTES: u64 = 128;
 /// The most that the tails of one reply may take.
 const TAILS_BYTES: u64 = 1 << 20;
+/// A longer tail of spilled rows may read whole columns back, so it must wait for a turn to build its reply.
+const MAX_SPILLED_TAIL_VALUES: u64 = 256;
 
 pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<Describe>);
@@ -214,7 +216,10 @@ impl ReadRequest for GetTail {
     const MAY_REHYDRATE: bool = true;
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
-        let is_small = mailbox.read(|tablet| Ok(tablet.estimated_bytes(&self.0) <= TAILS_BYTES))?;
+        let is_small = mailbox.read(|tablet| {
+            let may_read_columns = self.0.values() > MAX_SPILLED_TAIL_VALUES && tablet.needs_disk(&self.0);
+            Ok(tablet.estimated_bytes(&self.0) <= TAILS_BYTES && !may_read_columns)
+        })?;
         is_small.then(|| self.0.read(mailbox, at)).transpose()
     }
 

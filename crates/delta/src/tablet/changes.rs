@@ -122,7 +122,7 @@ impl FoundChanges {
         if deaths.is_empty() {
             return;
         }
-        // It would be read back whole for each few rows. A query node fetches it once, and caches it.
+        // The disk is not read for this under the tablet's lock. A query node fetches the chunk once, and caches it.
         if chunk.has_spilled() {
             let part = DeadRowsPart::Chunk(view(chunk, chunk.rows.at(until), 0, &[]));
             return self.elsewhere.push(PartDeaths { part, deaths });

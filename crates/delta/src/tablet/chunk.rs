@@ -22,7 +22,10 @@ use super::versioned::{Lifetime, VersionedCount};
 const VALUE_BYTES: usize = 8;
 
 /// What the buffers of a vector take besides their contents. In a run of a few rows, that is most of its memory.
-pub const VECTOR_OVERHEAD_BYTES: u64 = 256;
+const VECTOR_OVERHEAD_BYTES: u64 = 256;
+
+/// A spilled column is read whole for a slice of more than one in so many of its rows.
+const WHOLE_COLUMN_SHARE: usize = 8;
 
 pub type ColumnTypes = Arc<[(ColumnId, ColumnType)]>;
 
@@ -56,7 +59,7 @@ pub struct Chunk {
 }
 
 #[derive(Clone)]
-struct RowRun {
+pub struct RowRun {
     rows: Range<u32>,
     columns: Columns,
     size_bytes: u64,
@@ -73,28 +76,38 @@ pub struct FinishedRun {
 
 /// The columns of a run. Cheap to clone, so that they can be read without the tablet's lock.
 #[derive(Clone)]
-pub enum Columns {
+enum Columns {
     InMemory(Arc<[Vector]>),
     Spilled(Arc<dyn SpilledColumns>),
 }
 
+/// Both calls block.
 pub trait SpilledColumns: Send + Sync {
     fn read(&self, column: usize) -> Result<Vector>;
+    /// Only these rows of each of these columns, at a cost that does not depend on the other rows.
+    fn pick(&self, columns: &[usize], rows: &[u32]) -> Result<Vec<Vector>>;
 }
 
-impl Columns {
-    fn get(&self, column: usize) -> Result<Vector> {
-        match self {
-            Self::InMemory(vectors) => Ok(vectors[column].clone()),
-            Self::Spilled(spilled) => spilled.read(column),
-        }
+impl RowRun {
+    /// `rows` count from its first.
+    fn load(&self, column: usize, rows: Range<u32>) -> Result<Vector> {
+        let whole = match &self.columns {
+            Columns::InMemory(vectors) => vectors[column].clone(),
+            Columns::Spilled(spilled) if rows.len() * WHOLE_COLUMN_SHARE > self.rows.len() => spilled.read(column)?,
+            Columns::Spilled(spilled) => {
+                // Picked texts have lost their dictionary, and taking them all makes it again.
+                let all = Vec::from_iter(0..rows.len() as u32);
+                return Ok(spilled.pick(&[column], &Vec::from_iter(rows))?[0].take(&all));
+            }
+        };
+        Ok(if rows.len() == whole.len() { whole } else { whole.take(&Vec::from_iter(rows)) })
     }
 }
 
 /// Some rows of one column, on their way to a reader or a pack.
 pub enum Slice {
     Copied(Vector),
-    Of { columns: Columns, column: usize, rows: Range<u32> },
+    Of { run: RowRun, column: usize, rows: Range<u32> },
     Joined(Vec<Slice>),
 }
 
@@ -102,10 +115,7 @@ impl Slice {
     pub fn load(self) -> Result<Vector> {
         match self {
             Self::Copied(vector) => Ok(vector),
-            Self::Of { columns, column, rows } => {
-                let whole = columns.get(column)?;
-                Ok(if rows.len() == whole.len() { whole } else { whole.take(&Vec::from_iter(rows)) })
-            }
+            Self::Of { run, column, rows } => run.load(column, rows),
             Self::Joined(slices) => {
                 let vectors = slices.into_iter().map(Self::load).collect::<Result<Vec<_>>>()?;
                 Ok(Vector::concat(&Vec::from_iter(&vectors)))
@@ -344,10 +354,22 @@ impl Chunk {
         self.runs.iter().any(|run| matches!(run.columns, Columns::Spilled(_)))
     }
 
-    /// One value of a chunk that has not spilled.
+    /// Whether any of these rows has spilled.
+    pub fn has_spilled_any(&self, rows: &Range<u32>) -> bool {
+        let runs = &self.runs[self.run_of(rows.start)..];
+        runs.iter().take_while(|run| run.rows.start < rows.end).any(|run| matches!(run.columns, Columns::Spilled(_)))
+    }
+
+    /// The number of the run that has a row. It is past the last for a row in the builders.
+    #[inline]
+    fn run_of(&self, row: u32) -> usize {
+        self.runs.partition_point(|run| run.rows.end <= row)
+    }
+
+    /// One value of a row that has not spilled.
     #[inline]
     pub fn value_in_memory(&self, column: usize, position: Position) -> Datum<'_> {
-        match self.runs.get(self.runs.partition_point(|run| run.rows.end <= position.0)) {
+        match self.runs.get(self.run_of(position.0)) {
             None => self.builders[column].get((position.0 - self.rows_in_runs()) as usize),
             Some(RowRun { columns: Columns::InMemory(vectors), rows, .. }) => {
                 vectors[column].get((position.0 - rows.start) as usize)
@@ -373,8 +395,7 @@ impl Chunk {
             let (start, end) = (rows.start.max(all.start), rows.end.min(all.end));
             (start < end).then(|| start - all.start..end - all.start)
         };
-        let of_run =
-            |run: &RowRun| Some(Slice::Of { rows: within(run.rows.clone())?, columns: run.columns.clone(), column });
+        let of_run = |run: &RowRun| Some(Slice::Of { rows: within(run.rows.clone())?, run: run.clone(), column });
         let mut slices = Vec::from_iter(self.runs.iter().filter_map(of_run));
         if let Some(rows) = within(self.rows_in_runs()..u32::MAX) {
             slices.push(Slice::Copied(self.builders[column].slice(rows.start as usize..rows.end as usize)));
@@ -393,19 +414,37 @@ impl Chunk {
 
     /// One row as it reads under a schema that may be later than the chunk's.
     pub fn row(&self, position: Position, schema: &Schema) -> Result<Vec<Value>> {
-        let run = self.runs.get(self.runs.partition_point(|run| run.rows.end <= position.0));
-        let row = (position.0 - run.map_or(self.rows_in_runs(), |run| run.rows.start)) as usize;
+        if self.has_spilled_any(&(position.0..position.0 + 1)) {
+            return Ok(self.rows_at(&[position], schema)?.remove(0));
+        }
+        Ok(self.row_of(schema, |column| self.value_in_memory(column, position)))
+    }
+
+    /// The same for several rows, in ascending order. Those that have spilled share their reads.
+    pub fn rows_at(&self, positions: &[Position], schema: &Schema) -> Result<Vec<Vec<Value>>> {
+        let mut rows = Vec::with_capacity(positions.len());
+        for positions in positions.chunk_by(|a, b| self.run_of(a.0) == self.run_of(b.0)) {
+            if let Some(RowRun { columns: Columns::Spilled(spilled), rows: all, .. }) =
+                self.runs.get(self.run_of(positions[0].0))
+            {
+                let wanted = Vec::from_iter(positions.iter().map(|position| position.0 - all.start));
+                let vectors = spilled.pick(&Vec::from_iter(0..self.column_types.len()), &wanted)?;
+                rows.extend((0..wanted.len()).map(|row| self.row_of(schema, |column| vectors[column].get(row))));
+            } else {
+                rows.extend(positions.iter().map(|&at| self.row_of(schema, |column| self.value_in_memory(column, at))));
+            }
+        }
+        Ok(rows)
+    }
+
+    /// `stored` gives the row's value in each of the chunk's own columns.
+    fn row_of<'a>(&self, schema: &Schema, stored: impl Fn(usize) -> Datum<'a>) -> Vec<Value> {
         let values = schema.columns.iter().enumerate().map(|(at, column)| {
             let same_place = self.column_types.get(at).is_some_and(|&(id, _)| id == column.id);
-            let Some(index) = same_place.then_some(at).or_else(|| self.index_of(column.id)) else {
-                return Ok(column.backfill.clone());
-            };
-            let widen = |datum: Datum<'_>| column.widen(self.column_types[index].1, datum).to_value();
-            Ok(match run.map(|run| &run.columns) {
-                None => widen(self.builders[index].get(row)),
-                Some(Columns::InMemory(vectors)) => widen(vectors[index].get(row)),
-                Some(Columns::Spilled(spilled)) => widen(spilled.read(index)?.get(row)),
-            })
+            match same_place.then_some(at).or_else(|| self.index_of(column.id)) {
+                Some(index) => column.widen(self.column_types[index].1, stored(index)).to_value(),
+                None => column.backfill.clone(),
+            }
         });
         values.collect()
     }

@@ -26,6 +26,7 @@ mod locate;
 mod lookahead;
 mod markers;
 mod merged;
+mod old_rows;
 mod partition;
 mod peek;
 mod pending_rows;
@@ -50,7 +51,7 @@ use silt_core::{FileId, HashRange, JobId, Lsn, Result, Schema, TabletId, UnixMil
 use silt_part::VectorBuilder;
 
 use self::chunk::{Chunk, ColumnTypes};
-pub use self::chunk::{Slice, SpilledColumns, VECTOR_OVERHEAD_BYTES};
+pub use self::chunk::{Slice, SpilledColumns};
 pub use self::copies::Copies;
 pub use self::dead::{NewPageFile, PageFile};
 use self::files::BaseFile;

@@ -88,7 +88,7 @@ impl DeltaTablet {
     /// Whether fetching this may read the disk.
     pub fn needs_disk(&self, want: &Want) -> bool {
         match want {
-            Want::Rows { chunk, .. } => self.chunk(*chunk).is_some_and(Chunk::has_spilled),
+            Want::Rows { chunk, rows, .. } => self.chunk(*chunk).is_some_and(|chunk| chunk.has_spilled_any(rows)),
             Want::Tombstones { .. } => false,
             Want::PageDirectory { .. } => true,
         }

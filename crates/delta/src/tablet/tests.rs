@@ -51,6 +51,10 @@ impl SpilledColumns for Vec<Vector> {
     fn read(&self, column: usize) -> Result<Vector> {
         Ok(self[column].clone())
     }
+
+    fn pick(&self, columns: &[usize], rows: &[u32]) -> Result<Vec<Vector>> {
+        Ok(columns.iter().map(|&column| self[column].take(rows)).collect())
+    }
 }
 
 pub(super) fn write(tablet: &mut DeltaTablet, lsn: u64, builder: BatchBuilder) {

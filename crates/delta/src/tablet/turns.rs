@@ -1,7 +1,7 @@
 //! Applies batches in short turns, between which the tablet can be read.
 //!
-//! What takes long only reads the tablet: selecting the changes, looking their keys up, and narrowing a full chunk's columns. So each
-//! turn is *prepared* while readers go on, and keeps them out only while it appends and tombstones.
+//! What takes long only reads the tablet: selecting the changes, looking their keys up, reading spilled rows, and narrowing a full
+//! chunk's columns. So each turn is *prepared* while readers go on, and keeps them out only while it appends and tombstones.
 //!
 //! A turn may end within a batch. Nobody reads at that batch's LSN until all of it has been applied, and earlier snapshots are
 //! prefixes. Where turns end changes no result (I3). Upkeep may run between them, but no other step of the log.
@@ -10,6 +10,7 @@ use silt_core::Result;
 
 use super::chunk::{Chunk, FinishedRun};
 use super::lookahead::{LookedUp, OwnChange, Write};
+use super::old_rows::OldRows;
 use super::{ChunkMemory, DeltaTablet};
 
 /// This many changes are looked up together, so that they share the pages of indexes.
@@ -23,6 +24,7 @@ pub struct Applying<'a> {
     /// For the last changes before `looked_up_end`.
     pub(super) looked_up: Vec<LookedUp>,
     pub(super) looked_up_end: usize,
+    pub(super) old_rows: OldRows,
     /// What the last turn has left to the next: chunks to compact when their batch ends, and the split range of one to seal.
     pub(super) mostly_dead: Vec<u64>,
     pub(super) filled: Option<usize>,
@@ -55,6 +57,7 @@ impl DeltaTablet {
             applied: 0,
             looked_up: Vec::new(),
             looked_up_end: 0,
+            old_rows: OldRows::new(),
             mostly_dead: Vec::new(),
             filled: None,
             finished_runs: Vec::new(),
@@ -66,8 +69,11 @@ impl DeltaTablet {
             applying.finished_runs.extend(self.chunks[&serial].finish_run());
         }
         if applying.applied == applying.looked_up_end {
-            applying.looked_up_end = applying.changes.len().min(applying.applied + CHANGES_AT_ONCE);
-            applying.looked_up = self.look_up(&applying.changes[applying.applied..applying.looked_up_end])?;
+            let next = &applying.changes[applying.applied..];
+            let next = &next[..next.len().min(CHANGES_AT_ONCE)];
+            applying.looked_up = self.look_up(next)?;
+            applying.old_rows = self.read_old_rows(next, &mut applying.looked_up)?;
+            applying.looked_up_end = applying.applied + applying.looked_up.len();
         }
         Ok(())
     }

@@ -15,12 +15,16 @@ use silt_core::{ChunkId, Datum, Error, FileId, KeyHash, Lsn, Position, Result, S
 use super::chunk::{Chunk, as_version};
 use super::key_map::RowPointer;
 use super::lookahead::{KEYS_PER_GROUP, LookedUp};
+use super::old_rows::OldRows;
 use super::pending_rows::{NewRow, PendingRows};
 use super::probe::Probe;
 use super::rewrite::OpenJob;
 use super::turns::Applying;
 use super::{ChunkMemory, DeltaTablet};
 use crate::Marker;
+
+/// The rows of a chunk that is being compacted are read this many at a time.
+const ROWS_MOVED_AT_ONCE: usize = 64;
 
 /// Where a key's live row is.
 #[derive(Clone, Copy)]
@@ -42,6 +46,7 @@ struct WriteState<'a> {
     schema: &'a Schema,
     version_column: Option<usize>,
     values: Vec<Datum<'a>>,
+    old_rows: OldRows,
     /// For each split range, the rows whose keys are in its open chunk but whose values are not yet.
     pending: Vec<PendingRows<'a>>,
     /// The serials of the chunks that the current batch has left mostly dead.
@@ -75,6 +80,7 @@ impl DeltaTablet {
             schema: &schema,
             version_column: schema.version_column.and_then(|id| schema.index_of(id)),
             values: Vec::new(),
+            old_rows: std::mem::take(&mut applying.old_rows),
             pending: self.split_ranges.iter().map(|_| PendingRows::default()).collect(),
             mostly_dead: std::mem::take(&mut applying.mostly_dead),
             filled: None,
@@ -111,6 +117,7 @@ impl DeltaTablet {
             self.compact_mostly_dead(writing)?;
         }
         (applying.mostly_dead, applying.filled) = (std::mem::take(&mut writing.mostly_dead), writing.filled);
+        applying.old_rows = std::mem::take(&mut writing.old_rows);
         self.flush_pending(writing)?;
         self.stay_within(memory, writing.noted_bytes);
         let is_last = applying.applied == applying.looked_up_end;
@@ -154,7 +161,7 @@ impl DeltaTablet {
             Action::Merge { row, named, hint } => {
                 self.flush_pending(writing)?;
                 row::decode(writing.schema, row, &mut writing.values)?;
-                let old = self.row_to_merge_onto(writing.schema, live, hint)?;
+                let old = self.row_to_merge_onto(writing, live, hint)?;
                 let mut merged = writing.values.clone();
                 merge_onto(&old, named, &mut merged);
                 Some(self.append_values(writing, hash, key, &merged))
@@ -177,10 +184,19 @@ impl DeltaTablet {
 
     /// The row from which a partial update takes the columns that it does not name. It is empty if the key has no live
     /// row. Apply never reads a file's rows, so for those the writer supplies the old row as `hint`.
-    fn row_to_merge_onto(&self, schema: &Schema, live: Option<LiveRow>, hint: Option<&[u8]>) -> Result<Vec<Value>> {
+    fn row_to_merge_onto(
+        &self,
+        writing: &mut WriteState<'_>,
+        live: Option<LiveRow>,
+        hint: Option<&[u8]>,
+    ) -> Result<Vec<Value>> {
+        let schema = writing.schema;
         match (live, hint) {
             (None, _) => Ok(Vec::new()),
-            (Some(LiveRow::InChunk(place)), _) => self.chunks[&place.serial()].row(place.position(), schema),
+            (Some(LiveRow::InChunk(place)), _) => match writing.old_rows.remove(&(place.serial(), place.position())) {
+                Some(read_ahead) => Ok(read_ahead),
+                None => self.chunks[&place.serial()].row(place.position(), schema),
+            },
             (Some(LiveRow::InFile(..)), Some(hint)) => {
                 let mut values = Vec::new();
                 row::decode(schema, hint, &mut values)?;
@@ -325,11 +341,11 @@ impl DeltaTablet {
         self.chunk_mut(serial).is_compacted = true;
         self.chunk_mut(serial).retire(writing.lsn);
         let keys = std::mem::take(&mut self.chunk_mut(serial).keys);
-        for position in (0..self.chunks[&serial].rows.now()).map(Position) {
-            let chunk = &self.chunks[&serial];
-            if !chunk.tombstones.contains(position) {
+        let chunk = &self.chunks[&serial];
+        let live = Vec::from_iter((0..chunk.rows.now()).map(Position).filter(|&row| !chunk.tombstones.contains(row)));
+        for positions in live.chunks(ROWS_MOVED_AT_ONCE) {
+            for (&position, row) in positions.iter().zip(self.chunks[&serial].rows_at(positions, writing.schema)?) {
                 let key = keys.get(position);
-                let row = chunk.row(position, writing.schema)?;
                 let hash = KeyHash::of(key);
                 let new = self.append_values(writing, hash, key, &Vec::from_iter(row.iter().map(Value::as_datum)));
                 self.keys.update(hash, Some(RowPointer::new(serial, position, key)), Some(new));

@@ -3,6 +3,7 @@
 //! Every buffer has one width for all its rows, so a row's bytes are found by arithmetic. They are copied into the encoding of a
 //! short vector, which is then checked and decoded like any other.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use silt_core::envelope::Payload;
@@ -18,7 +19,7 @@ const OFFSET_BYTES: usize = size_of::<i32>();
 
 impl Vector {
     /// Decodes these rows of a vector that this build has encoded in `size_bytes`. `copy` appends a range of those bytes, and must vouch
-    /// for them, since the checksum of the whole is not read. It is `None` if that fails, and for numbers that have exceptions.
+    /// for them, since the checksum of the whole is not read. It is `None` if that fails.
     pub fn decode_rows(
         size_bytes: usize,
         rows: &[u32],
@@ -51,11 +52,17 @@ impl Vector {
                 picked.extend(buffers.strings(strings, codes.chunks(width).map(code))?);
                 coding = Coding::Strings;
             }
-            Coding::Numerics { min, max, has_shown, exceptions: 0, .. } => {
+            Coding::Numerics { min, max, has_shown, ref mut exceptions, .. } => {
                 picked.extend(buffers.values(code_bytes(max.abs_diff(min)))?);
                 picked.extend(if has_shown { buffers.values(1)? } else { Vec::new() });
+                let found = buffers.exceptions(*exceptions as usize)?;
+                if !found.is_empty() {
+                    let strings = buffers.skip_strings(*exceptions as usize)?;
+                    picked.extend(found.iter().flat_map(|(row, _)| row.to_le_bytes()));
+                    picked.extend(buffers.strings(strings, found.iter().map(|&(_, exception)| exception))?);
+                }
+                *exceptions = found.len() as u32;
             }
-            Coding::Numerics { .. } => return None,
         }
         parse(
             VectorHeader { class: header.class, rows: rows.len() as u32, has_nulls: header.has_nulls, coding },
@@ -110,6 +117,30 @@ impl StoredBuffers<'_> {
         }
         self.next += self.all_rows.div_ceil(8);
         Some(bits)
+    }
+
+    /// Searches the sorted rows of so many exceptions. For each wanted row that is one, it gives its place in `rows` and among those.
+    fn exceptions(&mut self, count: usize) -> Option<Vec<(u32, usize)>> {
+        let (mut found, mut bytes) = (Vec::new(), Vec::new());
+        for (place, row) in (0..).zip(self.rows) {
+            let mut left = 0..count;
+            while !left.is_empty() {
+                let middle = left.start.midpoint(left.end);
+                let start = self.next + middle * size_of::<u32>();
+                bytes.clear();
+                (self.copy)(start..start + size_of::<u32>(), &mut bytes)?;
+                match u32::from_le_bytes(*bytes.first_chunk()?).cmp(row) {
+                    Ordering::Less => left.start = middle + 1,
+                    Ordering::Greater => left.end = middle,
+                    Ordering::Equal => {
+                        found.push((place, middle));
+                        break;
+                    }
+                }
+            }
+        }
+        self.next += count * size_of::<u32>();
+        Some(found)
     }
 
     fn skip_strings(&mut self, count: usize) -> Option<StoredStrings> {
