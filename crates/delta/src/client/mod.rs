@@ -213,7 +213,7 @@ impl DeltaClient {
         self.stats_of(catalog, catalog.tablets.keys().copied().collect(), at).await
     }
 
-    /// The same, for only some tablets.
+    /// The same, for only some tablets. The catalog may be a later one.
     pub async fn stats_of(
         &self,
         catalog: &Catalog,

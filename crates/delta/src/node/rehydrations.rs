@@ -93,6 +93,13 @@ impl DeltaState {
     }
 }
 
+impl Rehydrations {
+    /// The manifest of a saved pin or a kept checkpoint.
+    pub fn saved_at(&self, at: Lsn) -> Option<Checkpoint> {
+        self.state.lock().pinned.get(&at)?.clone().filter(|saved| saved.lsn == at)
+    }
+}
+
 impl RehydrationState {
     fn find_or_add(&mut self, at: Lsn, may_replay: bool, tablets: &[TabletId]) -> Option<Vec<Arc<Rehydration>>> {
         let from =

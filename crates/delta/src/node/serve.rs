@@ -12,14 +12,14 @@ use tokio::time::Instant;
 
 use super::replies::RoomToSend;
 use super::{DeltaState, Mailbox, damage, pack_writer, peeks};
-use crate::Want;
-use crate::checkpoint::StoredTablet;
 use crate::checkpoint::pack::Pack;
+use crate::checkpoint::{Manifest, StoredTablet};
 use crate::messages::{
     Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetChanges, GetDeadRows, GetGrowth, GetJobInput,
     GetMarkers, GetTail, HasApplied, IsDiskRefusing, Locate, Stats, TabletRequest,
 };
 use crate::tablet::{Copies, DeltaTablet};
+use crate::{TabletStats, Want};
 
 /// How much one call may copy on the thread that serves the network. Handing over to another thread and back takes about as long.
 const INLINE_BYTES: u64 = 256 << 10;
@@ -40,7 +40,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<GetJobInput>);
     routes.on(node, answer::<GetMarkers>);
     routes.on(node, answer::<GetDeadRows>);
-    routes.on(node, answer::<Stats>);
+    routes.on(node, stats);
     routes.on(node, answer::<GetChanges>);
     routes.on(node, peeks::answer);
     routes.on(node, reached);
@@ -138,6 +138,27 @@ async fn read_all<Q: ReadRequest>(
         if is_complete { finish() } else { node.host.cores.foreground(finish).await };
     let Some(turn) = turn else { return (answers, questions, None) };
     (answers, questions, Some(node.replies.room_to_send(turn, sent_bytes).await))
+}
+
+/// One query may ask this of every tablet. So those of an old snapshot are not rehydrated, but counted from its manifest.
+async fn stats(node: Arc<DeltaState>, ask: Ask<Stats>) -> Result<Vec<Result<TabletStats>>> {
+    let (at, tablets) = (ask.at, Vec::from_iter(ask.questions.iter().map(|(tablet, _)| *tablet)));
+    let mut answers = answer(node.clone(), ask).await?;
+    let Some(saved) = node.rehydrations.saved_at(at).filter(|_| answers.iter().any(Result::is_err)) else {
+        return Ok(answers);
+    };
+    let Ok(bytes) = node.while_store_answers(node.store.get(&saved.manifest)).await else { return Ok(answers) };
+    let count = move || {
+        let manifest = Manifest::decode(&bytes, &saved).ok();
+        for (answer, id) in answers.iter_mut().zip(&tablets).filter(|(answer, _)| answer.is_err()) {
+            // The header of a carried tablet is from before the manifest's LSN.
+            if let Some(stored) = manifest.as_ref().and_then(|it| it.tablets.get(id)).filter(|it| it.log.is_none()) {
+                *answer = Ok(TabletStats { delta_bytes: stored.packed_bytes(), ..stored.header.stats() });
+            }
+        }
+        answers
+    };
+    Ok(node.host.cores.foreground(count).await)
 }
 
 async fn reached(node: Arc<DeltaState>, ask: Ask<HasApplied>) -> Result<Vec<Result<()>>> {

@@ -39,8 +39,8 @@ impl DeltaTablet {
     /// Returns `None` if the changes are too many for one answer. It refuses unless it knows all of them (I7).
     pub(crate) fn changes(&self, until: Lsn, question: &GetChanges) -> Result<Option<FoundChanges>> {
         let after = question.after;
-        self.check(after)?;
-        self.check(until)?;
+        self.snapshot(after)?;
+        self.snapshot(until)?;
         if after > until {
             return Err(Error::internal(format!("no changes lie after {after} and up to {until}")));
         }

@@ -25,9 +25,10 @@ use super::keys::{self, KeyList};
 use super::markers::Markers;
 use super::partition::Partition;
 use super::rewrite::JobStart;
+use super::snapshot::TabletSnapshot;
 use super::steps::SavedStep;
 use super::tombstones::Tombstones;
-use crate::Marker;
+use crate::{Marker, TabletStats};
 
 /// Names do not depend on which tablet has the part, so the children of a split find their parent's spans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,6 +83,21 @@ impl ImageHeader {
     pub fn columns_of(&self, chunk: ChunkId) -> Option<ColumnTypes> {
         self.chunks.iter().find(|header| header.id == chunk).map(|header| header.column_types.clone())
     }
+
+    /// The counts that the tablet would give if it were restored. It has no sizes.
+    pub fn stats(&self) -> TabletStats {
+        let mut stats = TabletStats::default();
+        for (stream, items) in &self.streams {
+            match *stream {
+                Stream::Rows(_) => stats.chunk_rows += items.end,
+                Stream::Tombstones(PartId::Chunk(_)) => stats.chunk_dead += items.end,
+                Stream::Tombstones(PartId::File(file)) => stats.file_dead.push((file, items.end as u32)),
+                Stream::Markers(_) => stats.markers = items.end - items.start,
+                Stream::Died(_) | Stream::Steps(_) => {}
+            }
+        }
+        stats
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,7 +129,7 @@ impl DeltaTablet {
     }
 
     fn image_at(&self, checkpoint_lsn: Lsn) -> TabletImage {
-        let ImageHeader { chunks, first_marker, mut streams, .. } = self.parts_at(checkpoint_lsn);
+        let ImageHeader { chunks, first_marker, mut streams, .. } = self.parts_of(self.present(checkpoint_lsn));
         streams.extend(self.jobs.iter().map(|(&id, job)| (Stream::Died(id), 0..job.died.len() as u64)));
         streams.retain(|(_, items)| !items.is_empty());
         let header = ImageHeader {
@@ -135,21 +151,21 @@ impl DeltaTablet {
     /// The header for a pin's LSN, at which no image was captured. It omits jobs, so a tablet restored from it can only
     /// be read.
     pub fn header_for_reading(&self, at: Lsn) -> Result<ImageHeader> {
-        self.check(at).map(|()| self.parts_at(at))
+        Ok(self.parts_of(self.snapshot(at)?))
     }
 
-    fn parts_at(&self, at: Lsn) -> ImageHeader {
-        let markers = self.markers.numbers_at(at);
+    fn parts_of(&self, snapshot: TabletSnapshot<'_>) -> ImageHeader {
+        let (at, markers) = (snapshot.lsn(), snapshot.marker_numbers());
         let mut streams = vec![(Stream::Markers(self.id), markers.clone())];
         let mut chunks = Vec::new();
-        for chunk in self.chunks.values().filter(|chunk| chunk.life.contains(at)) {
+        for chunk in snapshot.chunks() {
             let (id, hashes, column_types, rows) =
                 (chunk.id, chunk.hashes, chunk.column_types.clone(), chunk.rows.at(at));
             chunks.push(ChunkHeader { id, hashes, column_types, open: chunk.is_open() || rows < chunk.rows.now() });
             streams.push((Stream::Rows(id), 0..rows.into()));
             streams.push((Stream::Tombstones(PartId::Chunk(id)), 0..chunk.tombstones.count_at(at).into()));
         }
-        for (&id, base) in self.files.iter().filter(|(_, base)| base.life.contains(at)) {
+        for (id, base) in snapshot.files() {
             let unpublished = base.published.at(at).into()..base.tombstones.count_at(at).into();
             streams.push((Stream::Tombstones(PartId::File(id)), unpublished));
         }

@@ -28,7 +28,7 @@ pub struct Locating<'a> {
 impl DeltaTablet {
     /// If the result [needs a search](Locating::needs_search), call that and then [`Self::keep_live`].
     pub fn locate<'a>(&self, at: Lsn, keys: &'a [Bytes]) -> Result<Locating<'a>> {
-        self.check(at)?;
+        let snapshot = self.snapshot(at)?;
         let mut found: HashMap<&[u8], Option<Location>> = HashMap::with_capacity(keys.len());
         let mut sought = Vec::new();
         for key in keys {
@@ -39,13 +39,13 @@ impl DeltaTablet {
                 sought.push(Key::new(key, hash));
             }
         }
-        let probes = self.probe(at, &sought)?;
+        let probes = snapshot.probe(&sought)?;
         let in_files = probes.iter().map(|probe| probe.live.map(|(file, row)| (PartId::File(file), row)));
         found.extend(sought.iter().map(|key| key.bytes).zip(in_files));
 
         let mut unsearched = Vec::new();
         let unsettled = probes.iter().any(|probe| probe.live.is_none());
-        for chunk in self.chunks_at(at).filter(|_| unsettled) {
+        for chunk in snapshot.chunks().filter(|_| unsettled) {
             let rows = chunk.rows.at(at);
             if chunk.keys.is_empty() {
                 unsearched.push((chunk.id, chunk.key_columns(rows, &self.schema)));
@@ -62,7 +62,7 @@ impl DeltaTablet {
 
     /// Accepts those rows that the search found which were live.
     pub fn keep_live(&self, locating: &mut Locating<'_>) -> Result<()> {
-        self.check(locating.at)?;
+        self.snapshot(locating.at)?;
         for rows in locating.candidates.chunk_by(|a, b| a.1 == b.1) {
             let is_dead = self.chunks[&rows[0].1.serial].tombstones.dead_at(locating.at);
             for &(key, chunk, position) in rows.iter().filter(|&&(.., position)| !is_dead(position)) {

@@ -33,6 +33,7 @@ mod pending_rows;
 mod probe;
 mod read;
 mod rewrite;
+mod snapshot;
 mod spilling;
 pub mod steps;
 mod sweep;

@@ -35,20 +35,20 @@ impl Found {
 
 impl DeltaTablet {
     pub fn describe(&self, at: Lsn, bounded: &[ColumnId]) -> Result<TabletView> {
-        self.check(at)?;
+        let snapshot = self.snapshot(at)?;
         let chunks =
-            self.chunks_at(at).map(|chunk| view(chunk, chunk.rows.at(at), chunk.tombstones.count_at(at), bounded));
-        Ok(TabletView { tablet: self.id, chunks: chunks.collect(), file_dead: self.file_dead(at) })
+            snapshot.chunks().map(|chunk| view(chunk, chunk.rows.at(at), chunk.tombstones.count_at(at), bounded));
+        Ok(TabletView { tablet: self.id, chunks: chunks.collect(), file_dead: snapshot.file_dead() })
     }
 
     pub fn stats(&self, at: Lsn) -> Result<TabletStats> {
-        self.check(at)?;
-        let (usage, markers) = (self.usage(), self.markers.numbers_at(at));
-        let before_split = self.chunks_at(at).take_while(|chunk| self.straddles_split(chunk));
+        let snapshot = self.snapshot(at)?;
+        let (usage, markers) = (self.usage(), snapshot.marker_numbers());
+        let before_split = snapshot.chunks().take_while(|chunk| self.straddles_split(chunk));
         Ok(TabletStats {
-            chunk_rows: self.chunks_at(at).map(|chunk| u64::from(chunk.rows.at(at))).sum(),
-            chunk_dead: self.chunks_at(at).map(|chunk| u64::from(chunk.tombstones.count_at(at))).sum(),
-            file_dead: self.file_dead(at),
+            chunk_rows: snapshot.chunks().map(|chunk| u64::from(chunk.rows.at(at))).sum(),
+            chunk_dead: snapshot.chunks().map(|chunk| u64::from(chunk.tombstones.count_at(at))).sum(),
+            file_dead: snapshot.file_dead(),
             markers: markers.end - markers.start,
             rows_before_split: before_split.map(|chunk| u64::from(chunk.rows.at(at))).sum(),
             delta_bytes: usage.delta_bytes,
@@ -108,7 +108,8 @@ impl DeltaTablet {
                 let tombstones = self.tombstones(*part).ok_or_else(absent)?;
                 if dead.start < tombstones.held().start {
                     // To an older snapshot, the bitmap that took their place may be unknown.
-                    return self.check(at).map(|()| Found::Ready(Fetched::Gone));
+                    self.snapshot(at)?;
+                    return Ok(Found::Ready(Fetched::Gone));
                 }
                 let positions = tombstones.get(dead.clone()).ok_or_else(absent)?;
                 Ok(Found::Ready(Fetched::Tombstones(positions.to_vec())))
@@ -123,10 +124,10 @@ impl DeltaTablet {
     /// The version that a change had to reach at `at` to bring each key back, or `None` for an unknown key. None of the keys may
     /// have had a live row then.
     pub fn deleted_versions(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<i64>>> {
-        self.check(at)?;
+        let snapshot = self.snapshot(at)?;
         let keys = Vec::from_iter(keys.iter().map(|key| Key::of(key)));
-        let version = |(key, probe): (&Key<'_>, Probe)| self.markers.version_at(at, key.bytes).or(probe.version);
-        Ok(keys.iter().zip(self.probe(at, &keys)?).map(version).collect())
+        let version = |(key, probe): (&Key<'_>, Probe)| snapshot.marker_version(key.bytes).or(probe.version);
+        Ok(keys.iter().zip(snapshot.probe(&keys)?).map(version).collect())
     }
 
     /// The tablet as an open job found it, and the numbers of the markers that it took.
@@ -152,7 +153,7 @@ impl DeltaTablet {
 
     /// Those of a file's `rows` that were dead at `at`. It brings their pages into memory.
     pub fn dead_rows(&self, at: Lsn, file: FileId, rows: Range<u32>) -> Result<Vec<Position>> {
-        self.check(at)?;
+        self.snapshot(at)?;
         let absent = || Error::retry(format!("file {file} has left the delta"));
         let tombstones = self.tombstones(PartId::File(file)).ok_or_else(absent)?;
         rows.clone().try_for_each(|row| tombstones.dead.fetch(row))?;
@@ -169,25 +170,6 @@ impl DeltaTablet {
             PartId::Chunk(id) => Some(&self.chunk(id)?.tombstones),
             PartId::File(id) => Some(&self.files.get(&id)?.tombstones),
         }
-    }
-
-    pub fn check(&self, at: Lsn) -> Result<()> {
-        if at < self.life.born {
-            return Err(Error::retry(format!("the snapshot is too old: {at} is before {}", self.life.born)));
-        } else if self.life.ended_by(at) {
-            return Err(Error::retry(format!("tablet {} is no longer here at {at}", self.id)));
-        }
-        Ok(())
-    }
-
-    pub(super) fn chunks_at(&self, at: Lsn) -> impl Iterator<Item = &Chunk> {
-        self.chunks.values().filter(move |chunk| chunk.life.contains(at))
-    }
-
-    fn file_dead(&self, at: Lsn) -> Vec<(FileId, u32)> {
-        let alive = self.files.iter().filter(|(_, base)| base.life.contains(at));
-        let dead = alive.map(|(&id, base)| (id, base.tombstones.count_at(at), base.published.at(at)));
-        dead.filter(|(_, dead, published)| dead > published).map(|(id, dead, _)| (id, dead)).collect()
     }
 }
 

@@ -37,6 +37,7 @@ struct Snapshot {
     at: Lsn,
     catalog: Arc<Catalog>,
     rows: Rows,
+    last_versions: BTreeMap<Bytes, i64>,
     /// As the first replica to answer gave them.
     locations: BTreeMap<TabletId, Vec<Location>>,
 }
@@ -236,7 +237,8 @@ impl History {
 
     fn remember(&mut self) {
         let (at, catalog) = (self.cluster.lsn(), self.cluster.catalog());
-        self.snapshots.push(Snapshot { at, catalog, rows: self.table.rows.clone(), locations: BTreeMap::new() });
+        let (rows, last_versions) = (self.table.rows.clone(), self.table.last_versions.clone());
+        self.snapshots.push(Snapshot { at, catalog, rows, last_versions, locations: BTreeMap::new() });
     }
 
     /// A replica may refuse an old snapshot, but must soon answer for the latest.
@@ -300,7 +302,7 @@ impl History {
     }
 
     async fn check_replica(&mut self, index: usize, tablet: TabletId, replica: &NodeName) -> Result<()> {
-        let Snapshot { at, catalog, rows, locations } = &mut self.snapshots[index];
+        let Snapshot { at, catalog, rows, last_versions, locations } = &mut self.snapshots[index];
         let (entry, client) = (&catalog.tablets[&tablet], &self.cluster.client);
         // A catalog in which the table is this one tablet, on this one replica.
         let mut narrow = Catalog::clone(catalog);
@@ -329,6 +331,16 @@ impl History {
         assert_eq!(*locations.entry(tablet).or_insert(places.clone()), places, "{replica} at {at}");
         let expected = Vec::from_iter(keys.iter().map(|key| Some(live.get(key)?.0)));
         assert_eq!(client.locate(&narrow, entry.table, &keys, *at).await?, expected, "{replica} at {at}");
+
+        if catalog.tables[&entry.table].schema.version_column.is_some() {
+            let absent = Vec::from_iter(keys.into_iter().filter(|key| !rows.contains_key(key)));
+            let expected = Vec::from_iter(absent.iter().map(|key| last_versions.get(key).copied()));
+            assert_eq!(
+                client.deleted_versions(&narrow, entry.table, &absent, *at).await?,
+                expected,
+                "{replica} at {at}"
+            );
+        }
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod histories;
+mod old_snapshots;
 mod peeks;
 mod table;
 

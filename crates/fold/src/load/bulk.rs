@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use silt_core::catalog::{BulkLoad, Catalog, File, Load, MemberState, Role, Table};
+use silt_core::catalog::{BulkLoad, File, Load, MemberState, Role, Table};
 use silt_core::{Error, ErrorKind, FileId, HashRange, NodeName, Result, Schema};
 use silt_delta::checkpoint::{CarriedTablet, SettledTablet};
 use silt_fence::{Confirmed, LoadFiles};
@@ -29,9 +29,7 @@ impl TableLoader {
     /// Whether a table has no rows and no markers at a snapshot that was just taken. A write since then may go unnoticed,
     /// but it also keeps a bulk load from committing.
     pub async fn is_empty(&self, snapshot: &Snapshot, table: &Table) -> Result<bool> {
-        let crate::Context { log, delta, .. } = &self.context;
-        let has_markers_in_files = |catalog: &Catalog| catalog.files_of(table.id).any(|file| file.index.markers > 0);
-        let catalog = &snapshot.catalog;
+        let (delta, catalog) = (&self.context.delta, &snapshot.catalog);
         for (tablet, stats) in catalog.tablets_of(table).zip(delta.table_stats(catalog, table, snapshot.lsn).await?) {
             let dead: BTreeMap<_, _> = stats.file_dead.iter().copied().collect();
             let has_rows = |file: &Arc<File>| file.rows > dead.get(&file.id).copied().unwrap_or(file.published_dead());
@@ -39,8 +37,7 @@ impl TableLoader {
                 return Ok(false);
             }
         }
-        // The delta counts the markers that it has now. A fold may have moved some to a file since the snapshot.
-        Ok(!has_markers_in_files(&log.snapshot().await?.catalog))
+        Ok(catalog.files_of(table.id).all(|file| file.index.markers == 0))
     }
 
     /// The terms of a bulk load of about this many rows, into a table that [is empty](Self::is_empty) at the snapshot. The

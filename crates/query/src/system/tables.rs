@@ -332,7 +332,8 @@ impl RowSource {
     /// A figure that depends on a tablet whose replicas are all away is null, not too low.
     async fn tables(&self) -> Result<Vec<SystemRow>> {
         let catalog = self.stored();
-        let stats = self.node.delta().stats(catalog, self.scope.snapshot.lsn()).await;
+        let (snapshot, tablets) = (&self.scope.snapshot, catalog.tablets.keys().copied().collect());
+        let stats = self.node.delta().stats_of(&snapshot.catalog_for_delta(), tablets, snapshot.lsn()).await;
         let counts = |tablet: &Tablet| {
             let stats = stats.get(&tablet.id)?;
             let (mut rows, mut dead) = (stats.chunk_rows, stats.chunk_dead);

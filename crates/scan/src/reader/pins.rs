@@ -125,7 +125,7 @@ impl ReadSnapshot {
 
     /// The catalog by which requests to the delta are routed. A durably pinned snapshot can outlive its replicas, so it
     /// gets its own tables together with the present placement of tablets.
-    pub(super) fn catalog_for_delta(&self) -> Arc<Catalog> {
+    pub fn catalog_for_delta(&self) -> Arc<Catalog> {
         let Some((_, log)) = self.0.logged.get() else { return self.catalog().clone() };
         Arc::new(Catalog { tables: self.catalog().tables.clone(), ..Catalog::clone(&log.latest().catalog) })
     }
