@@ -26,6 +26,8 @@ pub struct FoundChanges {
     died: Vec<ChangeStamp>,
     columns: Vec<FoundColumn>,
     elsewhere: Vec<PartDeaths>,
+    /// The texts that are copied for one row after another. A chunk holds a default or a dictionary's word once, or not at all.
+    copied_bytes: u64,
 }
 
 struct FoundColumn {
@@ -53,10 +55,14 @@ impl DeltaTablet {
             Ok(FoundColumn { column, born: Vec::new(), died: VectorBuilder::new(ty.class()) })
         });
         let columns = columns.collect::<Result<_>>()?;
-        let mut found = FoundChanges { born: Vec::new(), died: Vec::new(), columns, elsewhere: Vec::new() };
+        let mut found =
+            FoundChanges { born: Vec::new(), died: Vec::new(), columns, elsewhere: Vec::new(), copied_bytes: 0 };
         for chunk in self.chunks.values().filter(|chunk| !chunk.life.ended_by(after)) {
             found.add_births(chunk, after, until);
             found.add_deaths(chunk, after, until);
+            if found.copied_bytes > MAX_BYTES {
+                return Ok(None);
+            }
         }
         for base in self.files.values() {
             let deaths = Vec::from_iter(base.tombstones.between(after.max(base.life.born), until));
@@ -106,6 +112,7 @@ impl FoundChanges {
             born.push(match chunk.index_of(column.id) {
                 Some(index) => (chunk.slice(index, rows.clone()), chunk.column_types[index].1),
                 None => {
+                    self.copied_bytes += (rows.len() * column.backfill.as_datum().length_bytes()) as u64;
                     let backfill = Vector::constant(column.ty.class(), column.backfill.as_datum(), rows.len());
                     (Slice::Copied(backfill), column.ty)
                 }
@@ -113,6 +120,7 @@ impl FoundChanges {
         }
     }
 
+    /// It stops short once too much has been copied.
     fn add_deaths(&mut self, chunk: &Chunk, after: Lsn, until: Lsn) {
         let mut deaths = Vec::from_iter(chunk.tombstones.between(after, until));
         if let Some(lsn) = compacted_between(chunk, after, until) {
@@ -129,13 +137,16 @@ impl FoundChanges {
         }
         self.died.extend(deaths.iter().map(|&(_, lsn)| ChangeStamp::death(lsn)));
         for FoundColumn { column, died, .. } in &mut self.columns {
-            let Some(index) = chunk.index_of(column.id) else {
-                deaths.iter().for_each(|_| died.push(column.backfill.as_datum()));
-                continue;
-            };
+            let index = chunk.index_of(column.id);
+            let value = |row| index.map_or(column.backfill.as_datum(), |index| chunk.value_in_memory(index, row));
             // Each value is a cache miss. In a loop of their own, the misses overlap.
-            let values = Vec::from_iter(deaths.iter().map(|&(row, _)| chunk.value_in_memory(index, row)));
-            values.into_iter().for_each(|value| died.push(column.widen(chunk.column_types[index].1, value)));
+            let values = Vec::from_iter(deaths.iter().map(|&(row, _)| value(row)));
+            self.copied_bytes += values.iter().map(|value| value.length_bytes() as u64).sum::<u64>();
+            if self.copied_bytes > MAX_BYTES {
+                return;
+            }
+            let written_as = index.map_or(column.ty, |index| chunk.column_types[index].1);
+            values.into_iter().for_each(|value| died.push(column.widen(written_as, value)));
         }
     }
 

@@ -525,3 +525,31 @@ fn how_long_a_swap_takes() {
         );
     }
 }
+
+/// Each chunk holds the long text once, or not at all.
+#[test]
+fn changes_are_too_many_once_their_copies_of_a_default_or_a_word_are_too_large() {
+    let long = vec![b'x'; 100_000];
+    let mut schema = Schema::new(&[("k", BigInt), ("word", Text)], 1);
+    let rules = Rules { chunk_rows: 50, compact_dead_rows: u32::MAX, ..Rules::default() };
+    let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), Arc::new(schema.clone()), rules);
+    let change = |tablet: &mut DeltaTablet, lsn, keys: std::ops::Range<u32>, action| {
+        let mut builder = BatchBuilder::default();
+        keys.for_each(|key| builder.push(Change { key: &key.to_be_bytes(), version: None, action }));
+        write(tablet, lsn, builder);
+    };
+    let mut row = Vec::new();
+    row::encode([Datum::Int(0), Datum::Bytes(&long)].into_iter(), &mut row);
+    change(&mut tablet, 2, 0..500, Action::Upsert { row: &row });
+    schema.columns.push(Column { backfill: Value::Bytes(long.into()), ..Column::new(ColumnId(3), "default", Text) });
+    tablet.alter(Arc::new(schema.clone()));
+    change(&mut tablet, 4, 0..10, Action::Delete);
+    change(&mut tablet, 5, 10..500, Action::Delete);
+
+    for column in &schema.columns[1..] {
+        let question =
+            crate::messages::GetChanges { after: Lsn(3), columns: [(column.id, Text)].into(), max_rows: 1000 };
+        let stamps = |until| Some(tablet.changes(Lsn(until), &question).unwrap()?.load().unwrap().stamps.len());
+        assert_eq!([4, 5].map(stamps), [Some(10), None], "{}", column.name);
+    }
+}
