@@ -1,7 +1,9 @@
 """A repeatable read, and a read of the past, go on whatever happens to the delta nodes."""
 
+import threading
+
 from disks import cluster, run
-from harness import case, outcome
+from harness import case, outcome, until
 
 COUNTS = "SELECT (SELECT count(*) FROM t), live_rows, n_live_tup FROM silt.tables, pg_stat_user_tables WHERE name = 't' AND relname = 't'"
 
@@ -20,3 +22,36 @@ def live_rows_are_exact_in_snapshots_that_the_live_tablets_lack():
         db.execute("SET silt.as_of = 'early'")
         counts = [outcome(session, COUNTS) for session in (reader, db)]
         assert counts == [[(115, 115, 115)]] * 2, counts
+
+
+@case
+def a_repeatable_read_waits_for_replicas_that_are_both_restarted():
+    with cluster("--query-nodes", 1) as c:
+        db, reader, answers = c.connect(), c.connect(), []
+        run(db, "CREATE TABLE first (k INT)", "CREATE TABLE t AS SELECT generate_series(1, 100) k")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM first")
+        c.kill(*c.nodes("delta"))
+        query = threading.Thread(target=lambda: answers.append(outcome(reader, "SELECT sum(k) FROM t")), daemon=True)
+        query.start()
+        # A query with no pin gives up. By the second time, the reader has waited for longer.
+        without_a_pin = [outcome(db, "SELECT sum(k) FROM t") for _ in range(2)]
+        c.up()
+        query.join()
+        assert (without_a_pin, answers) == (["40001"] * 2, [[(5050,)]]), (without_a_pin, answers)
+
+
+@case
+def a_snapshot_from_before_a_split_and_checkpoints_outlast_two_paused_replicas():
+    with cluster("--query-nodes", 1, "--delta-nodes", 4, "--set", "fold.lost_after=3s,fold.split_rows=2000,fold.checkpoint_interval=1h") as c:
+        db, reader = c.connect(options="-c statement_timeout=60s"), c.connect()
+        run(db, "CREATE TABLE t (k INT PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 100)", "CREATE TABLE other (k INT)")
+        db.execute("CREATE SNAPSHOT first")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM other")
+        placed = lambda column: {row[0] for row in db.execute(f"SELECT {column} FROM silt.tablets WHERE table_name = 't'")}  # noqa: E731
+        replicas = placed("node")
+        db.execute("INSERT INTO t SELECT generate_series(1001, 7000)")
+        until(lambda: len(placed("tablet")) > 1, what="the split")
+        c.pause(*(node for node in c.nodes("delta") if node["name"] in replicas))
+        until(lambda: not placed("node") & replicas and outcome(db, "SELECT count(*) FROM t") == [(6100,)], 120, "the rebuild")
+        answers = [outcome(reader, "SELECT count(*) FROM t"), outcome(db, "CREATE SNAPSHOT second")]
+        assert answers == [[(100,)], "CREATE SNAPSHOT"], answers

@@ -16,11 +16,12 @@ use itertools::Itertools;
 use silt_core::catalog::{Catalog, File, Job, JobOutput, Load, Member, MemberState, Role, Table};
 use silt_core::error::SqlState;
 use silt_core::{ColumnId, Error, ErrorKind, KeyHash, Lsn, Position, Result, TableId, TabletId};
-use silt_host::Host;
 use silt_host::rpc::CallError;
+use silt_host::{Host, watch};
+use tokio::time::{Instant, sleep};
 
 pub use self::changes::{TableChanges, TabletOrigin};
-use self::replicas::Replicas;
+use self::replicas::{Replicas, is_pinned};
 use crate::messages::{
     Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetGrowth, GetJobInput, GetMarkers, GetTail,
     HasApplied, IsDiskRefusing, Locate, Peek, Stats, TabletRequest,
@@ -42,7 +43,7 @@ silt_core::settings! {
         /// How long a request is retried while every replica refuses it.
         pub retry_timeout: Duration = Duration::from_secs(3),
         /// How long a replica has to answer. It must cover the time that a replica needs to apply a very large
-        /// transaction.
+        /// transaction. A durably pinned snapshot waits as long for replicas that are all away.
         pub request_timeout: Duration = Duration::from_secs(120),
         /// How many times a second all query nodes together may ask for the new rows and tombstones that their queries lack. Past
         /// its share of this, a node makes its queries wait for one call. Zero is no bound.
@@ -54,6 +55,8 @@ silt_core::settings! {
 #[derive(Clone)]
 pub struct DeltaClient {
     pub(crate) replicas: Arc<Replicas>,
+    /// See [`Self::following`].
+    latest: Option<watch::Receiver<Arc<Catalog>>>,
 }
 
 impl DeltaClient {
@@ -63,7 +66,14 @@ impl DeltaClient {
 
     /// A client that prefers the replicas in its own zone, since bytes that cross zones are slower and are billed.
     pub fn in_zone(host: &Host, settings: DeltaClientSettings, zone: Option<String>) -> Self {
-        Self { replicas: Arc::new(Replicas::new(host.clone(), settings, zone)) }
+        Self { replicas: Arc::new(Replicas::new(host.clone(), settings, zone)), latest: None }
+    }
+
+    /// A client that waits for the replicas of a durably pinned snapshot while they are all away, and learns from `latest` where they
+    /// come back. Whoever made that pin would lose a whole transaction to an error.
+    #[must_use]
+    pub fn following(self, latest: watch::Receiver<Arc<Catalog>>) -> Self {
+        Self { latest: Some(latest), ..self }
     }
 
     /// Each tablet of the table, in the order of their hash ranges, with bounds on the `bounded` columns. The catalog
@@ -305,15 +315,26 @@ impl DeltaClient {
         questions: Vec<(TabletId, Q)>,
     ) -> Vec<Result<Q::Answer>> {
         let settings = &self.replicas.settings;
-        let deadline = tokio::time::Instant::now() + settings.retry_timeout;
+        let began = Instant::now();
+        let mut deadline = began + settings.retry_timeout;
         let mut answers = self.replicas.ask(catalog, at, false, &questions).await;
         loop {
             let refused = answers.iter().positions(|answer| answer.as_ref().is_err_and(Error::is_retry)).collect_vec();
-            if refused.is_empty() || tokio::time::Instant::now() >= deadline {
+            if refused.is_empty() {
                 return answers;
             }
-            tokio::time::sleep(self.replicas.host.random.jitter(settings.hedge_after * 4)).await;
+            let latest = self.latest.as_ref().map(|it| it.borrow().clone()).filter(|latest| is_pinned(latest, at));
+            if let Some(latest) = latest.as_ref().filter(|_| began.elapsed() < settings.request_timeout)
+                && refused.iter().all(|&index| self.replicas.is_unreachable(latest, questions[index].0, at))
+            {
+                deadline = Instant::now() + settings.retry_timeout;
+            }
+            if Instant::now() >= deadline {
+                return answers;
+            }
+            sleep(self.replicas.host.random.jitter(settings.hedge_after * 4)).await;
             let again = refused.iter().map(|&index| questions[index].clone()).collect_vec();
+            let catalog = latest.as_deref().unwrap_or(catalog);
             for (index, answer) in refused.into_iter().zip(self.replicas.ask(catalog, at, true, &again).await) {
                 answers[index] = answer;
             }

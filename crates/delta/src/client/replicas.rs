@@ -58,7 +58,7 @@ impl Replicas {
     ) -> Vec<Result<Q::Answer>> {
         let mut groups = BTreeMap::<Vec<&NodeName>, Vec<usize>>::new();
         for (index, (tablet, _)) in questions.iter().enumerate() {
-            groups.entry(holders(catalog, *tablet)).or_default().push(index);
+            groups.entry(holders(catalog, *tablet, at)).or_default().push(index);
         }
         let asks = groups.into_iter().map(|(names, indexes)| async move {
             let request =
@@ -191,15 +191,33 @@ impl Replicas {
         metrics::counter!("silt_delta_hedges_total").increment(1);
     }
 
+    /// Whether every node that may hold the tablet is down, or has just failed to reply.
+    pub fn is_unreachable(&self, catalog: &Catalog, tablet: TabletId, at: Lsn) -> bool {
+        let (avoided, now) = (self.avoided_until.lock(), Instant::now());
+        let is_down = |name| catalog.members.get(name).is_none_or(|member| member.state == MemberState::Down);
+        let has_failed = |name| avoided.get(name).is_some_and(|&until| until > now);
+        holders(catalog, tablet, at).into_iter().all(|name| is_down(name) || has_failed(name))
+    }
+
     fn avoid(&self, member: &Member) {
         self.avoided_until.lock().insert(member.name.clone(), Instant::now() + AVOID_FOR);
     }
 }
 
 /// The nodes that may hold a tablet, by name. One that has since been split or dropped may be on any.
-pub(crate) fn holders(catalog: &Catalog, tablet: TabletId) -> Vec<&NodeName> {
-    match catalog.tablets.get(&tablet) {
-        Some(tablet) => tablet.replicas.iter().sorted().collect(),
-        None => catalog.members_with(Role::Delta).map(|member| &member.name).collect(),
+///
+/// Any of those can rehydrate a pinned snapshot, once the others have refused. So it does not wait for those that are down.
+fn holders(catalog: &Catalog, tablet: TabletId, at: Lsn) -> Vec<&NodeName> {
+    if let Some(tablet) = catalog.tablets.get(&tablet) {
+        return tablet.replicas.iter().sorted().collect();
     }
+    let mut members = catalog.members_with(Role::Delta).collect_vec();
+    if is_pinned(catalog, at) && members.iter().any(|member| member.state != MemberState::Down) {
+        members.retain(|member| member.state != MemberState::Down);
+    }
+    members.into_iter().map(|member| &member.name).collect()
+}
+
+pub(super) fn is_pinned(catalog: &Catalog, at: Lsn) -> bool {
+    catalog.pins.values().any(|pin| pin.at == at)
 }

@@ -171,6 +171,7 @@ impl TableReader {
         let cache = PartCache::open(folder, size, PartCacheKey::lasts);
         let latest = log.watch();
         let epoch = latest.borrow().epoch;
+        let delta = delta.following(latest.clone());
         Self(Arc::new(ReaderState {
             log,
             latest,
