@@ -6,8 +6,8 @@ from pathlib import Path
 from disks import cluster, run
 from harness import case, outcome, until
 
-SPILLING = "delta.chunk_memory_bytes=0,delta.spill_cache_bytes=0"
-ROWS = 4000
+SPILLING = "delta.chunk_memory_bytes=2MiB,delta.spill_cache_bytes=0"
+ROWS = 10_000
 MOST_BYTES_FOR_A_ROW = 200_000
 
 
@@ -16,13 +16,13 @@ def bytes_read(c):
 
 
 def check_cost(rows, statements, expected):
-    """The texts take 4 MB. The numbers are of a kind that has exceptions."""
+    """The texts take 10 MB, and spill in runs of over 2 MB. The numbers are of a kind that has exceptions."""
     with cluster("--query-nodes", 1, "--set", SPILLING) as c:
         db = c.connect()
         run(db, "ALTER SYSTEM SET folding = off", "CREATE TABLE t (id INT PRIMARY KEY, state INT, note TEXT, n NUMERIC)")
         number = "CASE WHEN g % 20 = 0 THEN 'NaN' ELSE g::NUMERIC END"
         db.execute(f"INSERT INTO t SELECT g, 0, repeat(md5(g::TEXT), 31), {number} FROM generate_series(1, {ROWS}) g")
-        spilled = f"SELECT count(*) FROM silt.metrics WHERE name = 'silt_delta_spilled_bytes_total' AND value > {ROWS * 990}"
+        spilled = f"SELECT count(*) FROM silt.metrics WHERE name = 'silt_delta_spilled_bytes_total' AND value > {ROWS * 700}"
         until(lambda: outcome(db, spilled) == [(2,)], what="the spill")
         before = bytes_read(c)
         answers = [outcome(db, sql) for sql in statements]
@@ -42,6 +42,6 @@ def partial_updates_read_only_their_own_spilled_rows():
 
 @case
 def look_ups_read_only_their_own_spilled_rows():
-    keys = range(1, ROWS, 100)
+    keys = range(1, ROWS, 200)
     look_ups = [f"SELECT note = repeat(md5('{key}'), 31) FROM t WHERE id = {key}" for key in keys]
     check_cost(len(keys), look_ups, [[(True,)]] * len(keys))

@@ -196,7 +196,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let disk = Arc::new(Folder::open(folder.path()).unwrap());
         let memory = ResidentChunks::new(Arc::new(Scratch::new(disk.clone(), 0)), 0, 0);
-        let texts = Vec::from_iter((0..1000).map(|row| format!("{row:01000}")));
+        let texts = Vec::from_iter((0..1000).map(|row| format!("<{row:0998}>")));
         let run = [
             Vector::from_datums(Class::Int, (0..1000).map(Datum::Int)),
             Vector::from_datums(Class::Bytes, texts.iter().map(|text| Datum::Bytes(text.as_bytes()))),
