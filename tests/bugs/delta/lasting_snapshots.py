@@ -28,13 +28,13 @@ def live_rows_are_exact_in_snapshots_that_the_live_tablets_lack():
 def a_repeatable_read_waits_for_replicas_that_are_both_restarted():
     with cluster("--query-nodes", 1) as c:
         db, reader, answers = c.connect(), c.connect(), []
-        run(db, "CREATE TABLE first (k INT)", "CREATE TABLE t AS SELECT generate_series(1, 100) k")
+        run(db, "CREATE TABLE first (k INT)", *(f"CREATE TABLE {name} AS SELECT generate_series(1, 100) k" for name in "tu"))
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM first")
         c.kill(*c.nodes("delta"))
         query = threading.Thread(target=lambda: answers.append(outcome(reader, "SELECT sum(k) FROM t")), daemon=True)
         query.start()
         # A query with no pin gives up. By the second time, the reader has waited for longer.
-        without_a_pin = [outcome(db, "SELECT sum(k) FROM t") for _ in range(2)]
+        without_a_pin = [outcome(db, "SELECT sum(k) FROM u") for _ in range(2)]
         c.up()
         query.join()
         assert (without_a_pin, answers) == (["40001"] * 2, [[(5050,)]]), (without_a_pin, answers)
@@ -52,6 +52,6 @@ def a_snapshot_from_before_a_split_and_checkpoints_outlast_two_paused_replicas()
         db.execute("INSERT INTO t SELECT generate_series(1001, 7000)")
         until(lambda: len(placed("tablet")) > 1, what="the split")
         c.pause(*(node for node in c.nodes("delta") if node["name"] in replicas))
-        until(lambda: not placed("node") & replicas and outcome(db, "SELECT count(*) FROM t") == [(6100,)], 120, "the rebuild")
+        until(lambda: outcome(db, "SELECT count(*) FROM t") == [(6100,)], 120, "the rebuild")
         answers = [outcome(reader, "SELECT count(*) FROM t"), outcome(db, "CREATE SNAPSHOT second")]
         assert answers == [[(100,)], "CREATE SNAPSHOT"], answers

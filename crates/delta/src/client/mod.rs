@@ -318,16 +318,19 @@ impl DeltaClient {
         let began = Instant::now();
         let mut deadline = began + settings.retry_timeout;
         let mut answers = self.replicas.ask(catalog, at, false, &questions).await;
+        let mut has_offered_replay = false;
         loop {
             let refused = answers.iter().positions(|answer| answer.as_ref().is_err_and(Error::is_retry)).collect_vec();
             if refused.is_empty() {
                 return answers;
             }
             let latest = self.latest.as_ref().map(|it| it.borrow().clone()).filter(|latest| is_pinned(latest, at));
-            if let Some(latest) = latest.as_ref().filter(|_| began.elapsed() < settings.request_timeout)
-                && refused.iter().all(|&index| self.replicas.is_unreachable(latest, questions[index].0, at))
-            {
-                deadline = Instant::now() + settings.retry_timeout;
+            // A pinned snapshot's time runs only while some node can hear that it may replay the log.
+            if let Some(latest) = latest.as_ref().filter(|_| began.elapsed() < settings.request_timeout) {
+                let is_unreachable = |&index: &usize| self.replicas.is_unreachable(latest, questions[index].0, at);
+                if !has_offered_replay || refused.iter().all(is_unreachable) {
+                    deadline = Instant::now() + settings.retry_timeout;
+                }
             }
             if Instant::now() >= deadline {
                 return answers;
@@ -338,6 +341,7 @@ impl DeltaClient {
             for (index, answer) in refused.into_iter().zip(self.replicas.ask(catalog, at, true, &again).await) {
                 answers[index] = answer;
             }
+            has_offered_replay = true;
         }
     }
 }
