@@ -176,12 +176,15 @@ pub enum PeekedRow {
 impl PeekedRow {
     pub(crate) fn size_bytes(&self) -> usize {
         match self {
-            Self::Values(values) => {
-                values.iter().map(|value| size_of::<Value>() + value.as_datum().length_bytes()).sum()
-            }
+            Self::Values(values) => values_bytes(values),
             Self::InFile { page_directory, .. } => page_directory.as_ref().map_or(0, Bytes::len),
         }
     }
+}
+
+/// The memory that a row takes.
+pub(crate) fn values_bytes(values: &[Value]) -> usize {
+    values.iter().map(|value| size_of::<Value>() + value.as_datum().length_bytes()).sum()
 }
 
 /// Figures for planning. The counts are exact at the LSN that was asked for. The sizes and the time are a replica's latest, so no

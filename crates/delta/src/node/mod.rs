@@ -250,7 +250,7 @@ pub(crate) struct DeltaState {
     rehydrations: Rehydrations,
     departures: Departures,
     replies: ReplyMemory,
-    peeks: Arc<Semaphore>,
+    peeks: peeks::PeekTurns,
     workers: Arc<Workers>,
     served: watch::Sender<Served>,
     /// The highest LSN that anyone has waited for.
@@ -347,7 +347,7 @@ impl DeltaState {
             rehydrations: Rehydrations::default(),
             departures: Departures::default(),
             replies: ReplyMemory::new(&settings),
-            peeks: Arc::new(Semaphore::new(peeks::MAX_CONCURRENT_PEEKS)),
+            peeks: peeks::PeekTurns::default(),
             served: watch::Sender::new(Served::NOTHING),
             awaited: watch::Sender::new(Lsn::ZERO),
             dirty: Arc::default(),

@@ -61,7 +61,7 @@ use self::key_map::KeyMap;
 pub use self::lookahead::{BatchContext, Write};
 use self::markers::Markers;
 pub use self::merged::{IndexMerge, LevelFile, MergeTerms, MergedIndex};
-pub use self::peek::{WaitingStep, must_wait};
+pub use self::peek::{PeekBudget, WaitingStep, must_wait};
 pub use self::read::Found;
 use self::rewrite::OpenJob;
 pub use self::spilling::{ChunkMemory, Spillable};

@@ -11,6 +11,8 @@
 //!
 //! The tablet may be part of the way through the first of those writes. That does no harm, because making a key's last few
 //! changes a second time leaves it as it was.
+//!
+//! A peek holds up the apply that it is meant to get round. So it has a [`PeekBudget`], and gives up as soon as that is spent.
 
 use std::sync::Arc;
 
@@ -29,9 +31,34 @@ use super::files::BaseFile;
 use super::probe::NOW;
 use super::write::merge_onto;
 use crate::PeekedRow;
+use crate::messages::values_bytes;
 
 /// The most that the rows and page directories of one answer may take.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+/// The most that one peek may copy of waiting changes, and again of rows.
+const MAX_COPIED_BYTES: usize = 16 << 20;
+
+/// How many more bytes a peek may copy.
+pub struct PeekBudget(usize);
+
+impl Default for PeekBudget {
+    fn default() -> Self {
+        Self(MAX_COPIED_BYTES)
+    }
+}
+
+impl PeekBudget {
+    pub fn spend(&mut self, size_bytes: usize) -> Result<()> {
+        self.0 =
+            self.0.checked_sub(size_bytes).ok_or_else(|| must_wait("changes or rows that are too large to copy"))?;
+        Ok(())
+    }
+
+    fn spend_on(&mut self, row: Vec<Value>) -> Result<FollowedRow> {
+        self.spend(values_bytes(&row)).map(|()| FollowedRow::Values(row))
+    }
+}
 
 /// A step that the tablet has yet to apply, as far as a peek needs it.
 pub enum WaitingStep {
@@ -68,7 +95,8 @@ impl DeltaTablet {
         keys: &[Bytes],
         waiting: impl Iterator<Item = &'a WaitingStep>,
     ) -> Result<Vec<Option<PeekedRow>>> {
-        let mut followed = self.present_rows(at, keys)?;
+        let budget = &mut PeekBudget::default();
+        let mut followed = self.present_rows(at, keys, budget)?;
         let mut has_swapped = false;
         for step in waiting {
             match step {
@@ -81,7 +109,7 @@ impl DeltaTablet {
                             Some(FollowedKey { row: None, .. }) if has_swapped && change.version.is_some() => {
                                 return Err(must_wait("a swap that may forget a deleted key"));
                             }
-                            Some(key) => key.change(change, &self.schema)?,
+                            Some(key) => key.change(change, &self.schema, budget)?,
                             None => {}
                         }
                     }
@@ -116,11 +144,16 @@ impl DeltaTablet {
     ///
     /// The versions are those of now. If that is past `at`, the writes up to `at` have all been applied, and a higher version only
     /// makes the peek pass over changes that it need not make again.
-    fn present_rows<'k>(&self, at: Lsn, keys: &'k [Bytes]) -> Result<HashMap<&'k [u8], FollowedKey>> {
-        let mut locating = self.locate(at, keys)?;
+    fn present_rows<'k>(
+        &self,
+        at: Lsn,
+        keys: &'k [Bytes],
+        budget: &mut PeekBudget,
+    ) -> Result<HashMap<&'k [u8], FollowedKey>> {
+        let locating = self.locate(at, keys)?;
         if locating.needs_search() {
-            locating.search()?;
-            self.keep_live(&mut locating)?;
+            // The tablet is past `at`, so the usual look-up has nothing to wait for. It searches without the lock.
+            return Err(must_wait("chunks that have given up their keys"));
         }
         let mut versions = vec![None; keys.len()];
         if self.schema.version_column.is_some() {
@@ -135,7 +168,7 @@ impl DeltaTablet {
                 None => None,
                 Some((PartId::File(file), position)) => Some(FollowedRow::in_file(&self.files[&file], position)?),
                 Some((PartId::Chunk(chunk), position)) => {
-                    Some(FollowedRow::Values(self.chunks[&chunk.serial].row(position, &self.schema)?))
+                    Some(budget.spend_on(self.chunks[&chunk.serial].row(position, &self.schema)?)?)
                 }
             };
             followed.insert(&key[..], FollowedKey { row, version });
@@ -150,7 +183,12 @@ impl DeltaTablet {
 
 impl FollowedKey {
     /// It decides as [apply](super::write) does.
-    fn change(&mut self, Change { version, action, .. }: Change<'_>, schema: &Schema) -> Result<()> {
+    fn change(
+        &mut self,
+        Change { version, action, .. }: Change<'_>,
+        schema: &Schema,
+        budget: &mut PeekBudget,
+    ) -> Result<()> {
         if version.is_some() && version < self.version {
             return Ok(());
         }
@@ -175,7 +213,7 @@ impl FollowedKey {
         };
         let version_column = schema.version_column.and_then(|id| schema.index_of(id));
         self.version = version_column.map(|index| as_version(new[index].as_datum()));
-        self.row = Some(FollowedRow::Values(new));
+        self.row = Some(budget.spend_on(new)?);
         Ok(())
     }
 }

@@ -553,3 +553,17 @@ fn changes_are_too_many_once_their_copies_of_a_default_or_a_word_are_too_large()
         assert_eq!([4, 5].map(stamps), [Some(10), None], "{}", column.name);
     }
 }
+
+/// The answer would be one row each time. Every partial update copies the long value that it keeps.
+#[test]
+fn a_peek_gives_up_once_it_has_copied_too_much() {
+    let schema = Arc::new(Schema::new(&[("k", BigInt), ("n", BigInt), ("long", Text)], 1));
+    let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), Rules::default());
+    apply(&mut tablet, 2, &[Datum::Int(1), Datum::Int(0), Datum::Bytes(&vec![b'x'; 1 << 20])], None);
+    let (mut row, mut builder) = (Vec::new(), BatchBuilder::default());
+    row::encode([Datum::Int(1), Datum::Int(1), Datum::Null].into_iter(), &mut row);
+    builder.push(Change { key: b"k", version: None, action: Action::Merge { row: &row, named: &[0b11], hint: None } });
+    let step = WaitingStep::Write(builder.finish(TableId(1), schema.version));
+    let is_answered = |updates| tablet.peek(Lsn(3), &["k".into()], std::iter::repeat_n(&step, updates)).is_ok();
+    assert_eq!([10, 100].map(is_answered), [true, false]);
+}
