@@ -56,7 +56,6 @@ use silt_host::{Host, watch};
 use silt_log::{DeltaReport, Feed, FilteredFeed, LogClient, Report};
 use silt_part::Vector;
 use silt_store::Store;
-use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::departures::Departures;
