@@ -227,7 +227,7 @@ The faults that an independent test then found are [CI-1](bugs/ci-1-a-test-count
 ### A restart that ran out of time
 
 The case of T-2 had not ended after seven minutes, and CI did not keep its stack. **The cause was not found.** It takes 112 s at a load of 200, and its control passed in the same run, so a hang is likelier than starvation.
-But four copies at once on three busy cores took 138 to 155 s, and no step hung in those runs, or in over a hundred restarts of such clusters. Its rollups take no durable pins, so they do not lengthen
+But four copies at once on three cores took 138 to 155 s, and no step hung in those runs, or in over a hundred restarts of such clusters. Its rollups take no durable pins, so they do not lengthen
 checkpoints, and reading the waits on the catalog showed no cycle. The runner now names the line at which a case hung, in the reason that it gives.
 
 ### A fleet that did not catch up
@@ -238,7 +238,7 @@ The case of O-3 once ended with 20 tiles arriving a second, 20 answered, 174 wai
 |---|---|
 | The refusals eat the cores | 300 a second took about a tenth of one core in all, and the fleet answered 37 tiles a second meanwhile. A burst of nine seconds' tiles was gone in ten. |
 | A node does not come back, or comes back cold | In 23 rounds of the faults, on 15 clusters, the backlog was gone within ten seconds. |
-| A fold deals the blocks out worse | The busiest node has 45% of the rows, and sets the capacity. Seven other layouts gave it 36 to 43% of the blocks, and no fold came during a run. |
+| A fold deals the blocks out worse | The busiest node has 45% of the rows, and sets the capacity. Six other layouts gave the busiest 36 to 42% of the blocks, and no fold came during a run. |
 | **Something else takes part of that node's core** | A busy loop there, from the faults on, gave 22 answers a second, three of them prompt, and 19,523 refusals. |
 
 Only the last gives CI's figures. The case said that it kept its own process off the query nodes' cores, but it did not, nor the store, and scans give way to both. It now does. Its load, timing and limits are the same.
