@@ -168,6 +168,9 @@ pub struct QuerySettings {
     /// Whether its conditions choose rows to change or to delete. Only planning reads it.
     #[serde(skip)]
     pub chooses_rows: bool,
+    /// If its statement may run it again on other rows, the name under which that keeps the results of its subqueries. Only planning reads it.
+    #[serde(skip)]
+    pub rerun_as: Option<&'static str>,
 }
 
 /// What a call of `set_config` asks for. No value means the default.
@@ -310,6 +313,7 @@ impl Default for QuerySettings {
             receipt: None,
             is_stored: false,
             chooses_rows: false,
+            rerun_as: None,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What the queries of one write statement must agree about.
 //!
 //! A write runs its source, its `ON CONFLICT` and its `RETURNING` as queries of their own, and some of those once for each
-//! batch of rows. Yet it has one `statement_timestamp`, and computes each query of its `WITH` once.
+//! batch of rows. Yet it has one `statement_timestamp`, and computes each query of its `WITH` once, and each subquery.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -15,14 +15,16 @@ use crate::materialized::Materialized;
 #[derive(Debug, Default)]
 pub struct StatementValues {
     now: OnceLock<DateTime<Utc>>,
-    /// The `WITH` queries that need not give the same rows twice, by name. It is absent if only one query reads the `WITH`.
-    common_tables: Option<Mutex<BTreeMap<String, Arc<Materialized>>>>,
+    /// It is false if only one query reads the `WITH`.
+    keeps_common_tables: bool,
+    /// The `WITH` queries and subqueries that need not give the same rows twice, by name.
+    kept: Mutex<BTreeMap<String, Arc<Materialized>>>,
 }
 
 impl StatementValues {
     /// For a statement that puts its `WITH` before several queries. They must run one after another.
     pub fn with_common_tables() -> Self {
-        Self { now: OnceLock::new(), common_tables: Some(Mutex::default()) }
+        Self { keeps_common_tables: true, ..Self::default() }
     }
 
     pub fn now(&self) -> DateTime<Utc> {
@@ -30,12 +32,12 @@ impl StatementValues {
     }
 
     pub fn keeps_common_tables(&self) -> bool {
-        self.common_tables.is_some()
+        self.keeps_common_tables
     }
 
     /// The rows that an earlier query has computed under this name, or else `planned`, which later ones will then be given.
     pub fn common_table(&self, name: &str, planned: Arc<Materialized>) -> Result<Arc<Materialized>> {
-        let Some(mut tables) = self.common_tables.as_ref().map(Mutex::lock) else { return Ok(planned) };
+        let mut tables = self.kept.lock();
         match tables.get(name).filter(|earlier| earlier.has_rows()) {
             Some(earlier) if earlier.has_columns_of(&planned) => Ok(Arc::clone(earlier)),
             Some(_) => not_impl_err!("the parts of this statement see other columns in \"{name}\""),

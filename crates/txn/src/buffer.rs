@@ -124,6 +124,11 @@ impl Buffer {
         }
     }
 
+    /// Stops counting these bytes against the limit of a transaction, because a repair replaces them.
+    pub fn discount(&mut self, bytes: u64) {
+        self.max_bytes = self.max_bytes.saturating_add(bytes);
+    }
+
     pub async fn keep(&mut self, host: &Host, batch: Batch) -> Result<BufferedBatch> {
         let footprint = Footprint::of(&batch);
         let changes = batch.changes;

@@ -14,7 +14,7 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::{Column as Name, JoinType, ScalarValue};
 use datafusion::datasource::{MemTable, ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
 use silt_core::error::SqlState;
@@ -52,7 +52,7 @@ type ChangedKeys = HashMap<Bytes, KeyState>;
 pub struct KeyState {
     pub row: Option<Bytes>,
     /// A deleted key has one too.
-    version: Option<i64>,
+    pub version: Option<i64>,
 }
 
 /// What some steps have done to one table.
@@ -156,6 +156,20 @@ impl<'a> Overlay<'a> {
         self.keeps_stored(table) && snapshot.catalog().tables.contains_key(&table)
     }
 
+    /// Those of these keys whose stored rows the first `steps` have replaced whole, or deleted.
+    pub(crate) async fn replaced(&self, steps: usize, table: TableId, keys: &KeySelection) -> Result<HashSet<KeyHash>> {
+        let mut replaced = HashSet::new();
+        for write in self.own(steps, table).touching(keys).writes {
+            for buffered in &write.batches {
+                for change in write.load(buffered, keys, &self.resources.host.cores).await?.iter() {
+                    let (hash, change) = change?;
+                    replaced.extend((!matches!(change.action, Action::Merge { .. })).then_some(hash));
+                }
+            }
+        }
+        Ok(replaced)
+    }
+
     /// The rows of these keys after the first `steps`, in the schema of `table`.
     async fn rows_after(
         &self,
@@ -210,7 +224,9 @@ impl<'a> Overlay<'a> {
         let mut own = OwnWrites { writes: Vec::new(), keeps_stored: !silt_log::Ddl::is_alias(table) };
         for step in &self.writes.steps()[..steps] {
             match step {
-                WriteStep::Write(write) if write.table.id == table => own.writes.push(write),
+                WriteStep::Write(write) if write.table.id == table && !write.batches.is_empty() => {
+                    own.writes.push(write)
+                }
                 WriteStep::Ddl(_, truncated) if *truncated == Some(table) => {
                     own = OwnWrites { writes: Vec::new(), keeps_stored: false }
                 }

@@ -12,19 +12,24 @@ use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder};
 use silt_core::{ColumnId, KeyHash, Lsn, Result};
 use silt_host::Cores;
-use silt_log::{DeltaReport, ReadSetKind, StagingId};
+use silt_log::{DeltaReport, Op, ReadSetKind, StagingId};
 use silt_scan::reader::ReadSnapshot;
 
-use crate::buffer::{BufferedBatch, KeySet};
+use crate::buffer::{Buffer, BufferedBatch, KeySet};
 use crate::resources::Resources;
 
 /// How many hashes may be held at once in a search for repeats, however few changes there are.
 const ONE_PASS_HASHES: usize = 1 << 17;
+/// The void keys of a staging travel in the commit's own entry. A write that has more is staged again without them.
+const MAX_VOID_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
 pub struct TableWrite {
     pub table: Arc<Table>,
     pub batches: Vec<BufferedBatch>,
+    /// The keys of rows that it read and left as they are, and that PostgreSQL would have locked. They are encoded as deletes,
+    /// but only ever join the read set.
+    pub skipped: Vec<BufferedBatch>,
     /// Absent if the changes were made without reading.
     pub basis: Option<ReadBasis>,
     pub staged: Option<StagingId>,
@@ -34,7 +39,9 @@ pub struct TableWrite {
     /// Another's `ALTER` has converted it, and it has yet to meet the `CHECK` constraints of the new schema.
     pub is_unchecked: bool,
     void: HashSet<KeyHash>,
-    pub void_since_staged: Vec<Bytes>,
+    /// The keys that have become void since it was staged, and what they add to the commit.
+    void_since_staged: Vec<Bytes>,
+    void_bytes: usize,
 }
 
 /// Whether a write also sets the columns that someone adds to its table before it commits.
@@ -49,7 +56,7 @@ pub enum ColumnCoverage {
     LacksHints,
 }
 
-/// The read that a write was computed from. The keys that were read are exactly the keys that it changes.
+/// The read that a write was computed from. The keys that were read are those that it changes, and those that it skipped.
 #[derive(Clone)]
 pub struct ReadBasis {
     pub snapshot: ReadSnapshot,
@@ -66,13 +73,13 @@ pub enum ConflictRepair {
     /// Fetch the hints of these partial updates again. If they lack a column that a new row needs, their keys must
     /// still exist. If a `CHECK` has been tested on their merged rows, any change to those is a conflict.
     Hint { missing: Option<ColumnId>, is_checked: bool },
-    /// The client has seen the statement's result, so fail if the rows really differ.
+    /// The client has seen the statement's result, so fail if another has really written those rows.
     Verify,
     /// The client has been told which of these whole rows are written, so fail or start over if that has changed.
     VerifyVersions,
     /// Have the lone statement compute these keys again.
     Redo,
-    /// The statement moved keys, so its rows cannot be redone one by one.
+    /// The lone statement's rows cannot be redone one by one.
     StartOver,
     /// These keys must be new, so fail if they now have rows. Any other change is a plain upsert.
     RequireAbsent(Arc<KeySelection>),
@@ -119,6 +126,7 @@ impl TableWrite {
         Self {
             table: table.clone(),
             batches: vec![],
+            skipped: vec![],
             basis,
             staged: None,
             rekeys: false,
@@ -126,6 +134,7 @@ impl TableWrite {
             is_unchecked: false,
             void: HashSet::new(),
             void_since_staged: vec![],
+            void_bytes: 0,
         }
     }
 
@@ -146,6 +155,7 @@ impl TableWrite {
 
     /// Every batch costs the log and the delta far more than a row does, so small ones are joined.
     pub(crate) fn absorb(&mut self, mut next: Self) {
+        self.skipped.append(&mut next.skipped);
         self.batches.append(&mut next.batches);
         while let [.., earlier, later] = &mut self.batches[..]
             && let Some(joined) = earlier.joined(later)
@@ -176,6 +186,21 @@ impl TableWrite {
 
     pub fn live_hashes(&self) -> impl Iterator<Item = KeyHash> {
         self.batches.iter().flat_map(|buffered| buffered.hashes.iter()).filter(|hash| !self.void.contains(hash))
+    }
+
+    /// Its changes and its skipped keys.
+    pub(crate) fn batches_read(&self) -> impl Iterator<Item = &BufferedBatch> {
+        self.batches.iter().chain(&self.skipped)
+    }
+
+    /// The keys of its read set.
+    pub fn hashes_read(&self) -> impl Iterator<Item = KeyHash> {
+        self.batches_read().flat_map(|buffered| buffered.hashes.iter()).filter(|hash| !self.void.contains(hash))
+    }
+
+    /// At least as many as [`Self::hashes_read`].
+    pub(crate) fn keys_read(&self) -> usize {
+        self.batches_read().map(|buffered| buffered.hashes.len()).sum()
     }
 
     /// The hashes that several changes have, each once. It sorts a few at a time, so it needs about one byte for each change.
@@ -210,9 +235,9 @@ impl TableWrite {
         }
     }
 
-    /// Whether all its changes are void.
+    /// Whether all its keys are void.
     pub fn is_void(&self) -> bool {
-        self.live_hashes().next().is_none()
+        self.hashes_read().next().is_none()
     }
 
     /// Reads the changes that one of its batches has for these keys, leaving out the void ones.
@@ -243,8 +268,52 @@ impl TableWrite {
 
     pub fn make_void(&mut self, keys: Vec<Bytes>) {
         self.void.extend(keys.iter().map(|key| KeyHash::of(key)));
-        // Copied, so as not to keep a spilled batch in memory.
-        self.void_since_staged.extend(keys.iter().map(|key| Bytes::copy_from_slice(key)));
+        self.void_bytes += keys.iter().map(|key| key.len() + size_of::<u64>()).sum::<usize>();
+        if self.staged.is_some() && self.void_bytes <= MAX_VOID_BYTES {
+            // Copied, so as not to keep a spilled batch in memory.
+            self.void_since_staged.extend(keys.iter().map(|key| Bytes::copy_from_slice(key)));
+        } else {
+            self.set_staged(None);
+        }
+    }
+
+    /// A staging has the changes that are not void when it is made.
+    pub(crate) fn set_staged(&mut self, staged: Option<StagingId>) {
+        self.staged = staged;
+        self.void_since_staged = Vec::new();
+        self.void_bytes = 0;
+    }
+
+    /// What commits its staging, if it has one.
+    pub(crate) fn staged_op(&self) -> Option<Op> {
+        self.staged.map(|id| Op::Staged { id, void: self.void_since_staged.clone() })
+    }
+
+    /// Its changes to these keys and its skipped ones, gathered into full batches so that each can be read again in one request.
+    /// They have a buffer of their own, which is freed with it.
+    pub(crate) async fn pick(&self, keys: &KeySelection, resources: &Resources) -> Result<(Self, Buffer)> {
+        let mut buffer = Buffer::new(&resources.budgets, &resources.settings);
+        if let KeySelection::All = keys {
+            return Ok((
+                Self { batches: self.batches_read().cloned().collect(), skipped: vec![], ..self.clone() },
+                buffer,
+            ));
+        }
+        let mut picked = Self::new(&self.table, None);
+        let mut gathered = BatchBuilder::default();
+        let mut batches = self.batches_read().peekable();
+        while let Some(buffered) = batches.next() {
+            for change in self.load(buffered, keys, &resources.host.cores).await?.iter() {
+                gathered.push(change?.1);
+            }
+            if gathered.size_bytes() >= resources.settings.batch_bytes || batches.peek().is_none() {
+                let batch = std::mem::take(&mut gathered).finish(self.table.id, self.table.schema.version);
+                if !batch.is_empty() {
+                    picked.batches.push(buffer.keep(&resources.host, batch).await?);
+                }
+            }
+        }
+        Ok((picked, buffer))
     }
 }
 

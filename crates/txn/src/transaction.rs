@@ -18,7 +18,7 @@ use crate::in_flight::InFlight;
 use crate::pipeline::{Arrival, Upcoming};
 use crate::resources::Resources;
 use crate::table_writer::{TableWriter, WriteMode};
-use crate::workspace::{Workspace, needs_snapshot};
+use crate::workspace::Workspace;
 use crate::write_set::Savepoint;
 
 /// Dropping it rolls it back.
@@ -167,7 +167,6 @@ impl Transaction {
         let (mut workspace, mut commit) = self.begin_commit();
         match commit.attempt(&mut workspace).await? {
             CommitEnding::Committed { .. } => Ok(()),
-            CommitEnding::StartOver if workspace.assumed().is_some() => Err(needs_snapshot()),
             CommitEnding::StartOver => Err(Error::internal("only a lone statement starts over")),
         }
     }

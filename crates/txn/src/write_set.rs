@@ -277,7 +277,7 @@ impl WriteSet {
             WriteStep::Ddl(..) => None,
         });
         match since_ddl.into_iter().find(|last| last.table.id == write.table.id) {
-            _ if write.batches.is_empty() => {}
+            _ if write.batches_read().next().is_none() => {}
             Some(last) if last.can_absorb(&write) => last.absorb(write),
             _ => self.steps.push(WriteStep::Write(write)),
         }
@@ -304,6 +304,19 @@ impl WriteSet {
             write.batches.push(self.buffer.keep(host, batch).await?);
         }
         Ok(())
+    }
+
+    /// The same for keys that it has [skipped](TableWrite::skipped).
+    pub async fn keep_skipped(&mut self, host: &Host, write: &mut TableWrite, batch: Batch) -> Result<()> {
+        if !batch.is_empty() {
+            write.skipped.push(self.buffer.keep(host, batch).await?);
+        }
+        Ok(())
+    }
+
+    /// Call this before changes are computed again. The transaction is no larger for that, although the buffer keeps both copies.
+    pub(crate) fn discount(&mut self, replaced: &TableWrite) {
+        self.buffer.discount(replaced.size_bytes());
     }
 
     /// Brings the steps in line with the DDL that others have committed by this snapshot. Returns the snapshot's catalog
@@ -369,6 +382,7 @@ impl WriteSet {
             self.schemas_seen.insert((table.id, table.schema.version), SchemaSeen::at(snapshot));
             let mut converted = TableWrite::new(table, write.basis.clone());
             converted.rekeys = write.rekeys;
+            converted.skipped.clone_from(&write.skipped);
             converted.is_unchecked = table.schema.has_checks();
             let has_gained = table.schema.columns.iter().any(|column| write.table.schema.column(column.id).is_none());
             let becomes_partial = write.coverage == ColumnCoverage::NamedColumns && has_gained;

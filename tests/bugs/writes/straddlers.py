@@ -55,7 +55,9 @@ def no_write_outlives_the_move_of_a_column():
     for write, default, at in itertools.product(writes, ("", " DEFAULT 7"), range(3)):
         steps = [add + default, *rest]
         steps.insert(at, "a TABLE t")
-        *_, ending, rows = play("a BEGIN", "a " + write, *steps, "a COMMIT", "b SELECT k FROM t WHERE b IS NULL")
+        *earlier, ending, rows = play("a BEGIN", "a " + write, *steps, "a COMMIT", "b SELECT k FROM t WHERE b IS NULL")
+        # The query fails in its place if the move has by then written the row that it changed.
+        ending = earlier[2 + at] if ending == "ROLLBACK" else ending
         assert (ending, rows) == ("40001", []), f"{write} and {steps} gave {ending}, with nulls in {rows}"
 
 

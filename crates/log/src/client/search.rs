@@ -12,17 +12,18 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use hashbrown::HashSet;
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, Edit};
-use silt_core::change::KeyHashes;
+use silt_core::change::{Batch, KeyHashes};
 use silt_core::{KeyHash, Lsn, Result, TableId};
 
 use super::LogClient;
 use crate::messages::FindWrittenKeys;
 use crate::{Feed, Step};
 
-/// The most hashes that a search keeps.
+/// The most keys that a search keeps.
 const MAX_KEYS: usize = 16 << 20;
 const MAX_KEYS_IN_REQUEST: usize = 1 << 20;
 
@@ -60,20 +61,41 @@ impl LogClient {
         until: Lsn,
         wants: impl Fn(&KeyHash) -> bool + Sync,
     ) -> Result<Option<HashSet<KeyHash>>> {
+        let mut written = HashSet::new();
+        let pick = |batch: &Batch| Ok(Vec::from_iter(batch.hashes.iter().filter(&wants)));
+        let keep = |_, hashes: Vec<KeyHash>, _: &[Bytes]| {
+            written.extend(hashes);
+            written.len()
+        };
+        Ok(self.search_writes(table, earlier, since, until, pick, keep).await?.then_some(written))
+    }
+
+    /// Goes through a table's writes after `since`, at least up to `until`. `pick` copies out what is wanted of a batch. `keep` is
+    /// given that in the order of the commits, with the commit's LSN and its void keys, and returns how many keys it now holds. It may be
+    /// given the first writes twice. Returns false where [`Self::keys_written`] returns `None`.
+    pub async fn search_writes<T>(
+        &self,
+        table: TableId,
+        earlier: &Catalog,
+        since: Lsn,
+        until: Lsn,
+        pick: impl Fn(&Batch) -> Result<Vec<T>>,
+        mut keep: impl FnMut(Lsn, Vec<T>, &[Bytes]) -> usize,
+    ) -> Result<bool> {
         let checkpoint_of = |catalog: &Catalog| Some(catalog.checkpoint.as_ref()?.lsn).filter(|&lsn| lsn <= since);
         let checkpoint_lsn = checkpoint_of(&self.latest().catalog).or(checkpoint_of(earlier)).unwrap_or(Lsn::ZERO);
-        let mut written = HashSet::new();
-        let mut stagings = BTreeMap::<_, Vec<KeyHashes>>::new();
+        let mut kept = 0;
+        let mut stagings = BTreeMap::<_, Vec<T>>::new();
         let mut after = since;
         let mut has_restarted = false;
         'search: while after < until {
-            let Feed::Records { records, through, .. } = self.follow(after).await? else { return Ok(None) };
+            let Feed::Records { records, through, .. } = self.follow(after).await? else { return Ok(false) };
             for (lsn, step) in records.iter().flat_map(|record| record.steps.iter().map(|step| (record.lsn, step))) {
                 let is_wanted = |changed: &TableId| *changed == table && lsn > since;
                 match step {
-                    Step::Write(batch) if is_wanted(&batch.table) => written.extend(batch.hashes.iter().filter(&wants)),
+                    Step::Write(batch) if is_wanted(&batch.table) => kept = keep(lsn, pick(batch)?, &[]),
                     Step::Edit(Edit::TruncateTable { table } | Edit::CommitLoad { table, .. }) if is_wanted(table) => {
-                        return Ok(None);
+                        return Ok(false);
                     }
                     Step::CommitStaged { table, .. } if is_wanted(table) && !has_restarted => {
                         after = checkpoint_lsn;
@@ -81,21 +103,20 @@ impl LogClient {
                         continue 'search;
                     }
                     Step::Stage { id, batch } if has_restarted && batch.table == table => {
-                        // Copied, so as not to keep the whole entry in memory.
-                        stagings.entry(*id).or_default().push(batch.hashes.iter().collect());
+                        stagings.entry(*id).or_default().extend(pick(batch)?);
                     }
-                    Step::CommitStaged { id, table, .. } if is_wanted(table) => {
-                        written.extend(stagings.remove(id).iter().flatten().flat_map(KeyHashes::iter).filter(&wants));
+                    Step::CommitStaged { id, table, void } if is_wanted(table) => {
+                        kept = keep(lsn, stagings.remove(id).unwrap_or_default(), void);
                     }
                     Step::CommitStaged { id, .. } | Step::AbortStaged { id } => drop(stagings.remove(id)),
                     _ => {}
                 }
             }
-            if written.len() + stagings.values().flatten().map(KeyHashes::len).sum::<usize>() > MAX_KEYS {
-                return Ok(None);
+            if kept + stagings.values().map(Vec::len).sum::<usize>() > MAX_KEYS {
+                return Ok(false);
             }
             after = through;
         }
-        Ok(Some(written))
+        Ok(true)
     }
 }

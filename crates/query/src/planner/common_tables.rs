@@ -5,7 +5,7 @@
 //! query is [`Materialized`]. Any other is still copied, so that filters reach its scans.
 //!
 //! The copies are [marked](mark) in the first plan. They then go through the other passes, which give them their final types,
-//! and only then are they [replaced](materialize).
+//! and only then are they [replaced](materialize). The [subqueries](mark_subqueries) of a write go the same way.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -63,6 +63,43 @@ pub(super) fn mark(
     Ok(marked.data)
 }
 
+/// Marks the subqueries, derived tables and views of a query that its write may run again, for another batch of rows or after a
+/// conflict. Each that refers to no outer query and is not repeatable then has its rows kept. So has each such part of a correlated one.
+///
+/// They go by their order in the plan. A later run has the same ones, or lacks the last of them with its `WHERE`.
+pub(super) fn mark_subqueries(plan: LogicalPlan, query: &str) -> Result<LogicalPlan> {
+    let mut count = 0;
+    let marked = plan.transform_down_throughout(|mut node| {
+        if is_kept_for_statement(&node) {
+            return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
+        }
+        let rows = match &mut node {
+            LogicalPlan::Subquery(subquery) => &mut subquery.subquery,
+            LogicalPlan::SubqueryAlias(table) => &mut table.input,
+            _ => return Ok(Transformed::no(node)),
+        };
+        if is_correlated(rows) || reads_work_table(rows) {
+            return Ok(Transformed::no(node));
+        }
+        let is_kept = !is_repeatable_but_for(rows, is_kept_for_statement)?;
+        if is_kept {
+            count += 1;
+            // No name in a `WITH` can have a zero byte.
+            let mark = TableReference::partial(STATEMENT_MARKS, format!("\0{query} {count}"));
+            let marked = aliased(LogicalPlan::clone(rows), mark)?;
+            // The mark may gain the keys of a sort, which its reader must not see.
+            let columns = marked.schema().columns();
+            *rows = Arc::new(LogicalPlanBuilder::from(marked).project(columns)?.build()?);
+        }
+        Ok(Transformed::new(node, is_kept, TreeNodeRecursion::Jump))
+    })?;
+    Ok(marked.data)
+}
+
+fn is_kept_for_statement(node: &LogicalPlan) -> bool {
+    as_marked(node).is_some_and(|copy| copy.alias.schema() == Some(STATEMENT_MARKS))
+}
+
 fn new_mark(numbers: &Cell<usize>) -> TableReference {
     numbers.update(|count| count + 1);
     TableReference::partial(MARKS, numbers.get().to_string())
@@ -91,10 +128,7 @@ pub(super) fn for_another_reading(view: &LogicalPlan, numbers: &Cell<usize>) -> 
 
 /// A later query of the statement may depend on the order of a copy, so the rows are always kept with their sort keys.
 pub(super) fn keep_order(node: LogicalPlan) -> Result<LogicalPlan> {
-    match as_marked(&node).filter(|copy| copy.alias.schema() == Some(STATEMENT_MARKS)) {
-        Some(_) => ordering::with_unread_sort_keys(node),
-        None => Ok(node),
-    }
+    if is_kept_for_statement(&node) { ordering::with_unread_sort_keys(node) } else { Ok(node) }
 }
 
 struct Reads {
@@ -132,8 +166,16 @@ fn count_reads(
 }
 
 fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
+    is_repeatable_but_for(plan, |_| false)
+}
+
+fn is_repeatable_but_for(plan: &LogicalPlan, is_kept: fn(&LogicalPlan) -> bool) -> Result<bool> {
     let walked = plan.apply_throughout(|node| {
-        Ok(if is_repeatable_step(node) { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Stop })
+        Ok(match node {
+            _ if is_kept(node) => TreeNodeRecursion::Jump,
+            _ if is_repeatable_step(node) => TreeNodeRecursion::Continue,
+            _ => TreeNodeRecursion::Stop,
+        })
     })?;
     Ok(walked != TreeNodeRecursion::Stop)
 }

@@ -352,7 +352,11 @@ impl<'a> Relations<'a> {
             set_returning::refuse_sets_of_rows(&plan)?;
         }
         let is_shared = !is_view && self.statement.keeps_common_tables();
-        common_tables::mark(plan, &declared, is_shared, &self.numbers).map_err(from_datafusion)
+        let plan = common_tables::mark(plan, &declared, is_shared, &self.numbers).map_err(from_datafusion)?;
+        match self.settings.rerun_as.filter(|_| !is_view) {
+            Some(query) => common_tables::mark_subqueries(plan, query).map_err(from_datafusion),
+            None => Ok(plan),
+        }
     }
 
     /// Returns what a name means. If that is a table or view of the catalog, its full name is returned too.

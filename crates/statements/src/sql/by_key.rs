@@ -12,10 +12,10 @@ use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Statement};
 use hashbrown::HashSet;
 use silt_core::access::Privileges;
-use silt_core::{ColumnType, Datum, Result, Value, key, row};
+use silt_core::{ColumnType, Datum, KeyHash, Result, Value, key, row};
 use silt_txn::checks;
 use silt_txn::read_ahead::{find_ahead, read_ahead};
-use silt_txn::table_write::{ConflictRepair, ReadBasis, TableWrite};
+use silt_txn::table_write::{KeySelection, ReadBasis, TableWrite};
 use silt_txn::values::assign::is_integer;
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::rows::RowWriter;
@@ -89,6 +89,7 @@ async fn change_each(
     let _durable_pin = workspace.is_lone().then(|| workspace.resources().engine.reader().pin_durably(snapshot.clone()));
     let every_column = Vec::from_iter(0..table.schema.columns.len());
     let mut writer = RowWriter::new(table, &every_column, first.zone(), &workspace.resources().settings);
+    let may_be_overtaken = workspace.has_verified_writes(table);
     // These are of the runs whose changes are still in the writer.
     let (mut new_keys, mut new_counts) = (HashSet::new(), Vec::new());
     for bindings in runs {
@@ -97,6 +98,9 @@ async fn change_each(
             Box::pin(push(workspace, &mut writer)).await?;
             new_keys.clear();
             counts.append(&mut new_counts);
+        }
+        if may_be_overtaken {
+            workspace.check_writes_stand(table, &KeySelection::Only([KeyHash::of(&run.key)].into())).await?;
         }
         let count = if needs_rows {
             let old_row = workspace.overlay().row(table, &snapshot, run.key.clone()).await?;
@@ -117,7 +121,7 @@ async fn change_each(
 }
 
 async fn push(workspace: &mut Workspace, writer: &mut RowWriter) -> Result<()> {
-    let repair = if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify };
+    let repair = workspace.repair_as_whole();
     let mut write = TableWrite::new(&writer.table, Some(ReadBasis::new(&workspace.snapshot().await?, repair)));
     workspace.keep(&mut write, writer.take_batch()).await?;
     checks::push(workspace, write).await.map(drop)

@@ -117,8 +117,8 @@ async fn delete_some(manager: &TransactionManager, writer: &SqlWriter, id: Table
             found = update::delete_at_most(&mut workspace, &parsed.statement, limit.clone(), &bindings).await?;
         }
         match commit.attempt(&mut workspace).await? {
-            CommitEnding::Committed { rows_dropped } => {
-                metrics::counter!("silt_expiry_rows_total").increment(found.saturating_sub(rows_dropped));
+            CommitEnding::Committed { rows_gained } => {
+                metrics::counter!("silt_expiry_rows_total").increment(found.saturating_add_signed(rows_gained));
                 return Ok(found == most_rows);
             }
             CommitEnding::StartOver => workspace.start_over(),

@@ -133,7 +133,7 @@ pub(super) fn places(
             places.clauses.push(StatementClause { query: (**query).clone(), stored_as });
         }
     }
-    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert, with, false)? {
+    if let OnConflict::Update { request, .. } = OnConflict::read(&target.table, insert, with, false)? {
         request.add_values(&mut places)?;
         request.add_choice(&mut places)?;
         places.substitutes.push(on_conflict::no_proposed_rows(&target.table)?);
@@ -237,7 +237,7 @@ pub(super) async fn insert_runs(
     let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
     let mut on_conflict = OnConflict::read(&target.table, insert, with, false)?;
     workspace.authorize(&target.table, privileges_for(insert)).await?;
-    if are_repeats && matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_)) {
+    if are_repeats && matches!(on_conflict, OnConflict::Nothing | OnConflict::Update { .. }) {
         return Err(not_together());
     }
     if !matches!(on_conflict, OnConflict::Replace | OnConflict::SetAll) && !workspace.upcoming().is_empty() {
@@ -320,7 +320,7 @@ pub(super) async fn insert_runs(
         on_conflict = OnConflict::read(&target.table, insert, with, true)?;
     }
     let mut typed = None;
-    if let OnConflict::Update(update) = &on_conflict {
+    if let OnConflict::Update { request: update, .. } = &on_conflict {
         typed = typed_by_values(&target, update, bindings);
         refuse_second_meaning(&target, update, typed.as_ref().unwrap_or(bindings))?;
     }

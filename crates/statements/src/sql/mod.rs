@@ -172,8 +172,8 @@ impl SqlWriter {
             };
             check(&done)?;
             match commit.attempt(&mut workspace).await? {
-                CommitEnding::Committed { rows_dropped } => {
-                    done.rows = done.rows.map(|rows| rows.saturating_sub(rows_dropped));
+                CommitEnding::Committed { rows_gained } => {
+                    done.rows = done.rows.map(|rows| rows.saturating_add_signed(rows_gained));
                     return Ok(done);
                 }
                 CommitEnding::StartOver => workspace.start_over(),

@@ -7,23 +7,25 @@
 //! | `DO NOTHING`, or anything else | upserts of the final rows | the present rows, in a read set         |
 //!
 //! Under `REPEATABLE READ` the first two get a read set as well, so that they overwrite no change that is newer than the snapshot.
+//! The read set of the third also has the rows that its `WHERE` skips, which PostgreSQL would lock.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{BinaryOperator, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert, With};
 use futures::future::BoxFuture;
+use hashbrown::HashSet;
 use itertools::Itertools;
 use silt_core::catalog::Table;
-use silt_core::change::{Action, BatchBuilder};
+use silt_core::change::{Action, BatchBuilder, Change};
 use silt_core::error::SqlState;
-use silt_core::{ColumnId, ColumnType, Error, Result, Schema};
+use silt_core::{ColumnId, ColumnType, Error, KeyHash, Result, Schema};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::walk::walk_relations;
 use silt_txn::buffer::KeySet;
 use silt_txn::overlay::RowsByKey;
 use silt_txn::partial_update::{self, cannot_insert, hint};
-use silt_txn::table_write::{self, ColumnCoverage, ConflictRepair, KeySelection, ReadBasis, TableWrite};
+use silt_txn::table_write::{self, ColumnCoverage, KeySelection, ReadBasis, TableWrite};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::{rows, syntax};
 use silt_txn::workspace::{Redo, Workspace};
@@ -43,7 +45,10 @@ pub(super) enum OnConflict<'a> {
         named: Vec<u8>,
     },
     Nothing,
-    Update(Box<UpdateRequest<'a>>),
+    Update {
+        request: Box<UpdateRequest<'a>>,
+        has_condition: bool,
+    },
 }
 
 impl<'a> OnConflict<'a> {
@@ -104,7 +109,7 @@ impl<'a> OnConflict<'a> {
         let mut computed = assignments.iter().map(|&(_, value)| value).chain(&update.selection);
         let with = with.filter(|_| computed.any(|expr| walk_relations(expr, |_| ControlFlow::Break(())).is_break()));
         let (table, others) = (table.clone(), vec![syntax::from(syntax::private_name(PROPOSED), "excluded")]);
-        Ok(Self::Update(Box::new(UpdateRequest {
+        let request = Box::new(UpdateRequest {
             table,
             alias,
             with,
@@ -112,7 +117,8 @@ impl<'a> OnConflict<'a> {
             others,
             filter,
             is_given_rows: true,
-        })))
+        });
+        Ok(Self::Update { request, has_condition: update.selection.is_some() })
     }
 
     /// The `NOT NULL` columns that the rows lack and do not need, so long as their keys exist. PostgreSQL would refuse
@@ -121,7 +127,7 @@ impl<'a> OnConflict<'a> {
         let is_kept = |index: usize| match self {
             Self::Replace | Self::SetAll | Self::Nothing => false,
             Self::Merge { named } => !convert::is_named(named, index),
-            Self::Update(_) => {
+            Self::Update { .. } => {
                 let id = schema.columns[index].id;
                 !schema.key.contains(&id) && schema.version_column != Some(id)
             }
@@ -151,6 +157,8 @@ pub(super) struct Resolution {
     /// Absent for `DO NOTHING`.
     update: Option<PreparedUpdate>,
     missing: Option<ColumnId>,
+    /// Whether the rows that it leaves as they are join the read set.
+    guards_skipped: bool,
 }
 
 /// `missing` is a column for lack of which the proposed rows cannot be inserted.
@@ -162,8 +170,15 @@ pub(super) async fn apply_on_conflict(
     bindings: &Bindings,
 ) -> Result<TableWrite> {
     let end = workspace.writes().len();
+    if !matches!(on_conflict, OnConflict::Replace | OnConflict::SetAll)
+        && workspace.has_verified_writes(&proposed.table)
+    {
+        let is_small = proposed.len() <= workspace.resources().settings.max_read_set_keys;
+        let keys = if is_small { KeySelection::Only(proposed.live_hashes().collect()) } else { KeySelection::All };
+        workspace.check_writes_stand(&proposed.table, &keys).await?;
+    }
     let has_read = !workspace.tables_read().is_empty();
-    let repair = if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify };
+    let repair = workspace.repair_as_whole();
     // A lone statement that has read nothing could as well have begun at its commit.
     let is_guarded = workspace.is_repeatable() && (has_read || !workspace.is_lone());
     let on_conflict = match on_conflict {
@@ -172,6 +187,11 @@ pub(super) async fn apply_on_conflict(
             OnConflict::Merge { named: convert::named_bits(&proposed.table.schema, |_, _| true) }
         }
         other => other,
+    };
+    let guards_skipped = match &on_conflict {
+        OnConflict::Update { has_condition, .. } => *has_condition,
+        // A repair moves some of its keys to a later snapshot, and the others must follow.
+        _ => workspace.is_lone(),
     };
     let update = match on_conflict {
         OnConflict::Replace => {
@@ -192,13 +212,18 @@ pub(super) async fn apply_on_conflict(
             return Ok(merges);
         }
         OnConflict::Nothing => None,
-        OnConflict::Update(request) => Some(prepare(workspace, &request, bindings).await?),
+        OnConflict::Update { request, .. } => Some(prepare(workspace, &request, bindings).await?),
     };
-    let resolution = Arc::new(Resolution { proposed, update, missing });
+    let resolution = Arc::new(Resolution { proposed, update, missing, guards_skipped });
     if workspace.is_lone() {
         workspace.set_redo(resolution.clone());
     }
-    resolve(workspace, &resolution, &KeySelection::All, end).await
+    let mut write = resolve(workspace, &resolution, &KeySelection::All, end).await?;
+    // A lone statement that writes nothing has happened at its snapshot.
+    if workspace.is_lone() && write.batches.is_empty() {
+        write.skipped.clear();
+    }
+    Ok(write)
 }
 
 /// What comes of the proposed rows that have these keys, after the first `steps`.
@@ -208,12 +233,11 @@ pub(super) async fn resolve(
     keys: &KeySelection,
     steps: usize,
 ) -> Result<TableWrite> {
-    let Resolution { proposed, update, missing } = resolution;
+    let Resolution { proposed, update, missing, guards_skipped } = resolution;
     let table = &proposed.table;
     let snapshot = workspace.snapshot().await?;
     let newer = workspace.newer_snapshot();
-    let repair = if workspace.is_lone() { ConflictRepair::Redo } else { ConflictRepair::Verify };
-    let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, repair)));
+    let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, workspace.repair_by_key())));
     let mut seen = KeySet::new(&workspace.resources().budgets);
     let mut row_number = 0;
     for buffered in &proposed.batches {
@@ -226,6 +250,7 @@ pub(super) async fn resolve(
             let mut old_rows = Vec::new();
             let mut new_rows = Vec::new();
             let mut taken_keys = Vec::new();
+            let mut taken_versions = Vec::new();
             for (present, change) in present.into_iter().zip(&mut changes) {
                 let (_, change) = change?;
                 row_number += 1;
@@ -246,11 +271,12 @@ pub(super) async fn resolve(
                         old_rows.push(old);
                         new_rows.push(batch.changes.slice_ref(row));
                         taken_keys.push(batch.changes.slice_ref(change.key));
+                        taken_versions.push(present.version);
                     }
                     _ => {}
                 }
             }
-            // A row that is left as it is joins no read set, so the commit would not notice that it has been deleted.
+            // `DO NOTHING` locks no row, so the commit would not notice that one has been deleted.
             if let Some(newer) = newer.as_ref().filter(|_| !taken_keys.is_empty()) {
                 let rows = workspace.overlay().presence_after(steps, table, newer, &taken_keys).await?;
                 if rows.iter().any(|entry| entry.row.is_none()) {
@@ -259,12 +285,26 @@ pub(super) async fn resolve(
                 }
             }
             workspace.keep(&mut write, inserts.finish(table.id, table.schema.version)).await?;
+            let first_update = write.batches.len();
             if let Some(update) = update {
                 let proposed = (
                     syntax::private_name(PROPOSED),
                     overlay::table_of(&table.schema.columns, &table.schema, &new_rows)?,
                 );
                 update_rows(workspace, update, &old_rows, Some(proposed), &mut write).await?;
+            }
+            if *guards_skipped {
+                let updated =
+                    HashSet::<_>::from_iter(write.batches[first_update..].iter().flat_map(|it| it.hashes.iter()));
+                let mut skipped = BatchBuilder::default();
+                for (key, version) in taken_keys.iter().zip(taken_versions) {
+                    if !updated.contains(&KeyHash::of(key)) {
+                        skipped.push(Change { key, version, action: Action::Delete });
+                    }
+                }
+                let (host, skipped) =
+                    (workspace.resources().host.clone(), skipped.finish(table.id, table.schema.version));
+                workspace.writes_mut().keep_skipped(&host, &mut write, skipped).await?;
             }
         }
     }

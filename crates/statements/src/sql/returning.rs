@@ -243,8 +243,7 @@ pub(super) async fn returned(
     scope: &QueryScope,
     bindings: &Bindings,
 ) -> Result<Returned> {
-    let (mut writes, repair) =
-        (Vec::new(), if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify });
+    let (mut writes, repair) = (Vec::new(), workspace.repair_as_whole());
     for step in &mut workspace.writes_mut().steps_mut()[first..] {
         let WriteStep::Write(write) = step else { return Err(Error::internal("DDL returns no rows")) };
         // Whatever others write, an insert of generated keys either fails or keeps its rows.
@@ -303,7 +302,8 @@ async fn add_returned(
 ) -> Result<()> {
     let mut scope = scope.clone();
     scope.substitutes.push(returning.substitute(rows)?);
-    let mut result = workspace.resources().engine.run(bindings.query(returning.query.clone(), &scope)).await?;
+    let query = bindings.rerun_as("RETURNING").query(returning.query.clone(), &scope);
+    let mut result = workspace.resources().engine.run(query).await?;
     returned.columns = result.columns().to_vec();
     syntax::refuse(returned.columns.len() > MAX_COLUMNS, "so many columns in RETURNING")?;
     let mut count = 0;

@@ -6,7 +6,8 @@
 //!
 //! To check some rows again, the same query runs in the same scope, with only its target replaced by those rows as
 //! they now are. So subqueries and other tables are as first read, which is PostgreSQL's `READ COMMITTED`.
-//! [`recheck`](super::recheck) spares it the parts whose result cannot have changed.
+//! [`recheck`](super::recheck) spares it the parts whose result cannot have changed. A row that has been deleted is left alone,
+//! even if another has since been inserted with its key.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use silt_scan::reader::ReadSnapshot;
 use silt_txn::buffer::KeySet;
 use silt_txn::defaults::{self, refill};
 use silt_txn::overlay::{self, RowsByKey, Substitute};
+use silt_txn::overtaking::{self, Deleted};
 use silt_txn::table_write::{ConflictRepair, KeySelection, ReadBasis, TableWrite, keys_of};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::rows::RowWriter;
@@ -54,6 +56,8 @@ pub(super) struct PreparedUpdate {
     moves_keys: bool,
     /// A join can give a target row more than once. As in PostgreSQL, only one of them counts.
     joins: bool,
+    /// Whether its query may run more than once: for each batch of an `ON CONFLICT`, or for the rows that others have changed.
+    may_run_again: bool,
     scope: QueryScope,
     bindings: Bindings,
     /// Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
@@ -96,15 +100,15 @@ async fn update_by_query(workspace: &mut Workspace, request: &UpdateRequest<'_>,
     run(workspace, update).await
 }
 
+fn repair_of(workspace: &Workspace, moves_keys: bool) -> ConflictRepair {
+    if moves_keys { workspace.repair_as_whole() } else { workspace.repair_by_key() }
+}
+
 async fn run(workspace: &mut Workspace, update: Arc<PreparedUpdate>) -> Result<u64> {
-    let repair = match (workspace.is_lone(), update.moves_keys) {
-        (false, _) => ConflictRepair::Verify,
-        (true, false) => {
-            workspace.set_redo(update.clone());
-            ConflictRepair::Redo
-        }
-        (true, true) => ConflictRepair::StartOver,
-    };
+    let repair = repair_of(workspace, update.moves_keys);
+    if let ConflictRepair::Redo = repair {
+        workspace.set_redo(update.clone());
+    }
     let basis = ReadBasis::new(&update.scope.snapshot, repair);
     let [mut departures, mut write] = [(); 2].map(|()| TableWrite::new(&update.table, Some(basis.clone())));
     let old_keys =
@@ -173,9 +177,10 @@ pub(super) async fn prepare(
     let mut scope = workspace.scope_for(&query, &keys).await?;
     scope.unchecked_read = shows_nothing.then(|| table.name.clone());
     scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
-    let is_promised = workspace.is_lone() && !request.is_given_rows;
     Ok(PreparedUpdate {
-        _durable_pin: is_promised.then(|| workspace.resources().engine.reader().pin_durably(scope.snapshot.clone())),
+        _durable_pin: workspace
+            .is_lone()
+            .then(|| workspace.resources().engine.reader().pin_durably(scope.snapshot.clone())),
         table: table.clone(),
         alias: alias.clone(),
         scope,
@@ -185,6 +190,7 @@ pub(super) async fn prepare(
         deletes: assignments.is_none(),
         moves_keys,
         joins: !request.others.is_empty(),
+        may_run_again: request.is_given_rows || matches!(repair_of(workspace, moves_keys), ConflictRepair::Redo),
         bindings: bindings.clone(),
     })
 }
@@ -236,7 +242,8 @@ async fn write_back(
         [(); 2].map(|()| RowWriter::new(table, &every_column, bindings.zone(), &workspace.resources().settings));
     let mut old_keys = KeySet::new(&workspace.resources().budgets);
     let mut old_key = Vec::new();
-    let query = bindings.choosing_rows().query(query, scope);
+    let choosing = bindings.choosing_rows();
+    let query = if update.may_run_again { choosing.rerun_as("SET") } else { choosing }.query(query, scope);
     let mut rows = workspace.resources().engine.run(query).await?;
     while let Some(batch) = rows.try_next().await? {
         let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
@@ -302,12 +309,21 @@ async fn check_arrivals(workspace: &mut Workspace, write: &TableWrite, old_keys:
 }
 
 impl PreparedUpdate {
+    /// Whether a table that its subqueries or joins read has been written since.
+    fn has_outdated_inputs(&self, workspace: &Workspace, now: &ReadSnapshot) -> bool {
+        let mut rest = self.query.clone();
+        syntax::select_of(&mut rest).from.remove(0);
+        let tables = workspace.tables_behind(&rest, &self.scope.catalog);
+        tables.iter().any(|table| now.last_write(table.id) > self.scope.snapshot.lsn())
+    }
+
     /// `batch` has changes that were computed from the rows at `first_read`.
     async fn redo_batch(
         &self,
         workspace: &mut Workspace,
         batch: &Batch,
         rules: &RecheckRules,
+        deleted: &Deleted,
         first_read: &ReadSnapshot,
         redone: &mut TableWrite,
     ) -> Result<()> {
@@ -325,9 +341,9 @@ impl PreparedUpdate {
                 // The snapshot of a later round has no durable pin. The statement can do without it.
                 let old = if has_old_rows { old_rows.next(workspace.overlay()).await.ok() } else { None };
                 has_old_rows = old.is_some();
-                let Some(new) = new.row else { continue };
-                let needed = old.and_then(|old| old.row).map(|old| rules.needed(schema, &old, &new)).transpose()?;
                 let (_, change) = change?;
+                let Some(new) = new.row.filter(|_| !deleted.contains(change.key)) else { continue };
+                let needed = old.and_then(|old| old.row).map(|old| rules.needed(schema, &old, &new)).transpose()?;
                 match (needed.unwrap_or(Recheck::Everything), change.action) {
                     (Recheck::Nothing, Action::Delete) => kept.push(change),
                     (Recheck::Nothing, Action::Upsert { row })
@@ -358,7 +374,7 @@ impl Redo for PreparedUpdate {
     fn redo<'a>(
         &'a self,
         workspace: &'a mut Workspace,
-        _: usize,
+        step: usize,
         conflicting: &'a TableWrite,
         first_read: &'a ReadSnapshot,
     ) -> BoxFuture<'a, Result<Option<TableWrite>>> {
@@ -370,11 +386,17 @@ impl Redo for PreparedUpdate {
             if now.catalog().tables.get(&table.id).is_some_and(|table| table.rekeyed_at > first_read.lsn()) {
                 return Ok(None);
             }
+            let deleted = match overtaking::deleted_since(workspace, step, conflicting).await? {
+                Some(deleted) => deleted,
+                // To change a row that was inserted again is right only if the statement would have done so afterwards too.
+                None if self.has_outdated_inputs(workspace, &now) => return Ok(None),
+                None => Deleted::default(),
+            };
             let mut redone = TableWrite::new(table, Some(ReadBasis::new(&now, ConflictRepair::Redo)));
             let rules = RecheckRules::of(&self.query, &self.alias, &table.schema, &self.columns);
             for buffered in &conflicting.batches {
                 let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
-                self.redo_batch(workspace, &batch, &rules, first_read, &mut redone).await?;
+                self.redo_batch(workspace, &batch, &rules, &deleted, first_read, &mut redone).await?;
             }
             Ok(Some(redone))
         })

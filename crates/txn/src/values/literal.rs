@@ -60,6 +60,14 @@ impl Bindings {
         bindings
     }
 
+    /// The bindings for a query that may be run again on other rows, and must then get the same answers from its subqueries.
+    /// No other query of the statement may have this name.
+    pub fn rerun_as(&self, name: &'static str) -> Self {
+        let mut bindings = self.clone();
+        Arc::make_mut(&mut bindings.settings).rerun_as = Some(name);
+        bindings
+    }
+
     /// The table or view that a statement wants to change, if the session's search path leads to one.
     pub fn find(&self, catalog: &Catalog, written: &WrittenName) -> Result<Option<RelationName>> {
         let QuerySettings { search_path, role, .. } = &*self.settings;

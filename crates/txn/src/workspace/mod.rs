@@ -31,7 +31,7 @@ use crate::in_flight::InFlight;
 use crate::overlay::Overlay;
 use crate::pipeline::{Arrival, MAX_SHARED_AGE, Pipeline, Upcoming};
 use crate::resources::Resources;
-use crate::table_write::TableWrite;
+use crate::table_write::{ConflictRepair, TableWrite};
 use crate::values::literal::Bindings;
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
 use crate::written_names::NameUse;
@@ -194,6 +194,17 @@ impl Workspace {
             self.lone_start = Some(self.writes.savepoint());
         }
         self.is_lone()
+    }
+
+    /// How to repair a write whose keys can be computed again one by one. Under `REPEATABLE READ` they cannot, since new rows would
+    /// meet what the statement had read from the old snapshot.
+    pub fn repair_by_key(&self) -> ConflictRepair {
+        if self.is_lone() && !self.is_repeatable { ConflictRepair::Redo } else { self.repair_as_whole() }
+    }
+
+    /// How to repair any other write that was computed from a read.
+    pub fn repair_as_whole(&self) -> ConflictRepair {
+        if self.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify }
     }
 
     pub fn redo(&self) -> Option<Arc<dyn Redo>> {

@@ -11,10 +11,10 @@ use silt_scan::reader::ReadSnapshot;
 use silt_sql::walk::Tree;
 
 use super::Workspace;
-use crate::overlay;
 use crate::table_write::KeySelection;
 use crate::values::literal::Bindings;
 use crate::written_names::NameUse;
+use crate::{overlay, overtaking};
 
 impl Workspace {
     /// The tables that the present statement names, itself or through views.
@@ -46,9 +46,25 @@ impl Workspace {
         if !matches!(keys, KeySelection::Only(none) if none.is_empty()) {
             for table in self.tables_behind(query, &scope.catalog) {
                 self.note_read(table, &scope.snapshot)?;
+                self.check_writes_stand(table, keys).await?;
             }
         }
         Ok(scope)
+    }
+
+    /// Fails with `40001` if the transaction has changed some of these rows, and another has written them since. The present
+    /// snapshot has all of that other transaction, and the steps would hide a part of it.
+    pub async fn check_writes_stand(&mut self, table: &Table, keys: &KeySelection) -> Result<()> {
+        if self.has_verified_writes(table) {
+            Box::pin(overtaking::check_standing(self, table, keys)).await
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether [`Self::check_writes_stand`] has anything to check.
+    pub fn has_verified_writes(&self, table: &Table) -> bool {
+        overtaking::verified_steps(self.writes(), table.id).next().is_some()
     }
 
     pub fn note_read(&mut self, table: &Arc<Table>, snapshot: &ReadSnapshot) -> Result<()> {

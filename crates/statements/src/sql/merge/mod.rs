@@ -20,7 +20,7 @@ use silt_txn::buffer::{self, KeySet};
 use silt_txn::checks;
 use silt_txn::defaults::{self, refill};
 use silt_txn::generated_keys;
-use silt_txn::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
+use silt_txn::table_write::{self, KeySelection, ReadBasis, TableWrite};
 use silt_txn::values::assign::{self, OutputColumn};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::rows::RowWriter;
@@ -49,6 +49,7 @@ impl MergePlan {
     fn new(request: &MergeRequest<'_>, bindings: &Bindings, memory: &Reservation) -> Result<Self> {
         let schema = &request.table.schema;
         let mut outputs = vec![request.clause_number()];
+        let choice = request.choice();
         let conditions_bytes = tree_bytes(&outputs[0]);
         let mut old_outputs = vec![None; schema.columns.len()];
         let mut old = |column: usize, outputs: &mut Vec<Expr>| {
@@ -70,7 +71,7 @@ impl MergePlan {
                         continue;
                     }
                     (_, Some(expr))
-                        if [request.on(), &outputs[0]].iter().any(|it| bindings.may_lose_spaces(expr, column, it)) =>
+                        if [request.on(), &choice].iter().any(|it| bindings.may_lose_spaces(expr, column, it)) =>
                     {
                         Ok(defaults::Assigned::Expression(Cow::Borrowed(expr)))
                     }
@@ -124,13 +125,13 @@ pub(super) async fn merge(
     request.refuse_second_meaning(bindings)?;
     let query_memory = workspace.resources().budgets.working_memory();
     let mut plan = MergePlan::new(&request, bindings, &query_memory)?;
-    let query = request.query(std::mem::take(&mut plan.outputs))?;
+    let query = request.deciding_query(std::mem::take(&mut plan.outputs))?;
     let mut scope = workspace.scope_of(&query).await?;
     scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
     let engine = workspace.resources().engine.clone();
     // Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
     let _durable_pin = workspace.is_lone().then(|| engine.reader().pin_durably(scope.snapshot.clone()));
-    let repair = if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify };
+    let repair = workspace.repair_as_whole();
     let mut merger = Merger::new(workspace, &request, ReadBasis::new(&scope.snapshot, repair), bindings);
 
     let mut taken = vec![0; plan.clauses.len()];

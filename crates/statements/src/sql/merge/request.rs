@@ -9,6 +9,9 @@
 //!
 //! Here `clause` stands for a `CASE` that gives the number of the first clause whose condition holds. So the source is read
 //! once, and an expression is computed only for the rows that its clause takes.
+//!
+//! Two copies of a subquery need not agree, as when a limit breaks ties. So if a condition has one, that `CASE` is written only
+//! once, in a `LATERAL` subquery at the end of the `FROM`, and `clause` is its column.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CaseWhen, Expr, JoinConstraint, JoinOperator, MergeAction, MergeClauseKind, MergeInsertKind,
-    TableFactor, TableWithJoins, VisitorMut,
+    TableFactor, TableWithJoins, Visitor, VisitorMut,
 };
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
@@ -24,12 +27,15 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_query::Overriding;
 use silt_sql::types::Parameter;
-use silt_sql::walk::walk_mut;
+use silt_sql::walk::{walk, walk_mut};
 use silt_txn::values::literal::{Bindings, parameters_in};
 use silt_txn::values::syntax;
 
 use crate::sql::parameters::{ParameterPlaces, both_text_and_char};
 use crate::sql::target;
+
+/// The name of that subquery, and of its column.
+const CHOICE: &str = "chosen clause";
 
 pub(crate) struct MergeRequest<'a> {
     pub table: Arc<Table>,
@@ -185,6 +191,14 @@ impl<'a> MergeRequest<'a> {
 
     /// The number of the clause that takes a row, or null if none does.
     pub fn clause_number(&self) -> Expr {
+        if self.chooses_apart() { Expr::CompoundIdentifier(vec![syntax::quoted(CHOICE); 2]) } else { self.choice() }
+    }
+
+    fn chooses_apart(&self) -> bool {
+        self.clauses.iter().any(|clause| walk(&clause.condition, &mut FindsSubquery).is_break())
+    }
+
+    pub fn choice(&self) -> Expr {
         case(self.clauses.iter().enumerate().map(|(index, clause)| (clause.condition.clone(), number(index))))
     }
 
@@ -194,7 +208,21 @@ impl<'a> MergeRequest<'a> {
         case([(Expr::BinaryOp { left, op: BinaryOperator::Eq, right }, expr)])
     }
 
-    pub fn query(&self, outputs: Vec<Expr>) -> Result<ast::Query> {
+    /// A query whose outputs may use [`Self::clause_number`].
+    pub fn deciding_query(&self, outputs: Vec<Expr>) -> Result<ast::Query> {
+        let mut query = self.query(outputs)?;
+        if self.chooses_apart() {
+            let mut choice = syntax::select(Vec::new(), Vec::new(), None);
+            let item = ast::SelectItem::ExprWithAlias { expr: self.choice(), alias: syntax::quoted(CHOICE) };
+            syntax::select_of(&mut choice).projection.push(item);
+            let alias = Some(syntax::alias(CHOICE));
+            let relation = TableFactor::Derived { lateral: true, subquery: choice.into(), alias, sample: None };
+            syntax::select_of(&mut query).from.push(TableWithJoins { relation, joins: Vec::new() });
+        }
+        Ok(query)
+    }
+
+    fn query(&self, outputs: Vec<Expr>) -> Result<ast::Query> {
         let mut from = match &self.merge.source {
             TableFactor::NestedJoin { table_with_joins, alias: None } => TableWithJoins::clone(table_with_joins),
             source => TableWithJoins { relation: source.clone(), joins: Vec::new() },
@@ -242,6 +270,16 @@ impl<'a> MergeRequest<'a> {
                 equalities.iter().any(|(ours, theirs)| is_same(ours, &self.old_value(column)) && is_same(theirs, value))
             })
         })
+    }
+}
+
+struct FindsSubquery;
+
+impl Visitor for FindsSubquery {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        ControlFlow::Break(())
     }
 }
 

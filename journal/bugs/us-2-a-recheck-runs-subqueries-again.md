@@ -1,0 +1,11 @@
+# US-2: `UPDATE … FROM (row_number())` gave a number twice beside another writer
+
+**How it showed.** An independent test, by a model, numbered 300,000 invoices while another client paid some. About a hundred got a number that another had.
+
+**Cause.** A recheck ran the whole query again for the changed rows, and ties fell otherwise.
+
+**Fix.** Subqueries and views that need not give the same rows twice are [kept](../one-answer-from-a-subquery.md) for the rechecks.
+
+**Cost.** Those are computed whole and held on the coordinator, even if no conflict follows.
+
+**Test.** `a_recheck_has_the_answers_of_the_first_run` in `tests/bugs/writes/single_answers.py`.

@@ -1,0 +1,11 @@
+# US-3: A large `DO UPDATE` or `RETURNING` ran its subquery for each batch
+
+**How it showed.** An independent test, by a model, stored `(SELECT gen_random_uuid())` in 100,000 rows, and found 37 values.
+
+**Cause.** Each batch is a query of its own.
+
+**Fix.** The first batch [keeps](../one-answer-from-a-subquery.md) the rows of such subqueries for the others.
+
+**Cost.** They are held until the statement ends.
+
+**Test.** `every_batch_has_the_answers_of_the_first` in `tests/bugs/writes/single_answers.py`.

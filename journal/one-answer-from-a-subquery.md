@@ -1,0 +1,24 @@
+# One answer from each subquery of a write
+
+## The problem
+
+A write is several queries: one for each batch of `ON CONFLICT` or `RETURNING`, and one for each recheck. `MERGE` also copied its conditions into every value.
+Each copy ran its subqueries again, and a limit, a window or `random()` then gave other rows ([US-1](bugs/us-1-a-merge-writes-nulls.md), [US-2](bugs/us-2-a-recheck-runs-subqueries-again.md),
+[US-3](bugs/us-3-each-batch-runs-its-subquery.md)). The queries of a `WITH` were already kept.
+
+## The options
+
+| option | why, or why not |
+|---|---|
+| Start over in place of a recheck | It costs nothing without a conflict. But it does nothing for batches, and numbering a busy table would lock it. |
+| Rewrite each subquery as a `WITH` | The text does not say what is correlated, nor what is inside a view. |
+| Know a subquery by its text | Two `(SELECT gen_random_uuid())` must differ. |
+| Know it by its place in the text | This was the first design. Passes that rewrite the syntax bring places of their own, and a tag would have to survive them all. |
+| **Know it by its order in the plan** | Every run of one query plans the same subqueries in the same order. The marks of `WITH` then do the rest. |
+
+Order cannot tell the copies in a `MERGE` from each other. So there are no longer any: if a condition has a subquery, the clause is chosen once, in a `LATERAL` subquery.
+
+## What it costs
+
+Only a subquery that may give other rows is kept, and only in a query that may run again. It is then computed whole and first, on the coordinator, with its rows on disk beyond 16 MiB.
+So an outer condition no longer narrows a view that has a window or a sum of floats, and an error in such a subquery is raised even if no row needs it. This was not timed.

@@ -1,0 +1,60 @@
+"""A write has one answer from each subquery that does not refer to its rows, in every clause, batch and recheck."""
+
+from gates import GatedCluster
+from harness import Cluster, case, lasting, outcome, sharing_case
+from raced_rows import raced
+from writes import sessions
+
+SETUP = """CREATE TABLE t (k INT PRIMARY KEY, n INT, a UUID, b UUID); INSERT INTO t SELECT i, 100 FROM generate_series(1, 2000) i;
+    CREATE VIEW raffle AS SELECT k FROM t ORDER BY random() LIMIT 1000"""
+WINNERS = "t.k IN (SELECT k FROM raffle)", "EXISTS (SELECT FROM raffle r WHERE r.k = t.k)", "(SELECT count(*) FROM raffle r WHERE r.k = t.k) = 1"
+STAMPS = "a = (SELECT gen_random_uuid()), b = (SELECT gen_random_uuid())"
+STAMPED = "SELECT count(DISTINCT a), count(DISTINCT b), count(*) FILTER (WHERE a = b) FROM t"
+COUNTS = "SELECT n, count(*) FROM t GROUP BY n ORDER BY n"
+
+
+@sharing_case
+def a_merge_chooses_each_rows_clause_once():
+    [client] = sessions(lasting(Cluster), SETUP + "; CREATE VIEW coins AS SELECT random() AS side FROM generate_series(1, 9)", count=1)
+    merge = "MERGE INTO t USING generate_series(1, 2000) s (i) ON t.k = s.i WHEN MATCHED AND {} THEN UPDATE SET n = {}"
+    for condition in WINNERS:
+        for value in "t.n + 50", "(SELECT o.n + 50 FROM t o WHERE o.k = t.k)":
+            client.execute("UPDATE t SET n = 100")
+            seen = outcome(client, merge.format(condition, value)), outcome(client, COUNTS)
+            assert seen == ("MERGE 1000", [(100, 1000), (150, 1000)]), f"{condition} and {value} gave {seen}"
+    client.execute("UPDATE t SET n = 100")
+    tag = outcome(client, merge.format("(SELECT k % 2 FROM raffle r WHERE r.k <> t.k AND r.k % 50 = t.k % 50 LIMIT 1) = 0", "t.n + 50"))
+    counts = dict(outcome(client, COUNTS))
+    assert tag == f"MERGE {counts.get(150)}" and None not in counts, f"a correlated limit gave {tag} and {counts}"
+
+
+@case
+def a_recheck_has_the_answers_of_the_first_run():
+    half = "UPDATE t SET n = n + 1 WHERE k % 2 = 0"
+    numbers = "SELECT k, row_number() OVER (ORDER BY random()) AS i FROM t"
+    due = [
+        (f"UPDATE t SET {STAMPS} WHERE n > 0 AND GATE", STAMPED, ("UPDATE 2000", [(1, 1, 0)])),
+        (f"UPDATE t SET n = x.i FROM ({numbers}) x WHERE x.k = t.k AND GATE", "SELECT count(DISTINCT n) FROM t", ("UPDATE 2000", [(2000,)])),
+        ("DELETE FROM t USING raffle r WHERE r.k = t.k AND n > 0 AND GATE", "SELECT count(*) FROM t", ("DELETE 1000", [(1000,)])),
+        *((f"DELETE FROM t WHERE {it} AND n > 0 AND GATE", "SELECT count(*) FROM t", ("DELETE 1000", [(1000,)])) for it in WINNERS),
+    ]
+    with GatedCluster(gates=len(due)) as cluster:
+        for statement, check, result in due:
+            seen = raced(cluster, SETUP, statement, half, check=check)
+            assert seen == result, f"{statement} gave {seen}"
+
+
+@case
+def every_batch_has_the_answers_of_the_first():
+    with Cluster("--set=txn.batch_bytes=5000") as cluster:
+        [client] = sessions(cluster, SETUP, count=1)
+        upsert = "INSERT INTO t SELECT i, 0 FROM generate_series(1, 2000) i ON CONFLICT (k) DO UPDATE SET"
+        returned = set(outcome(client, f"{upsert} {STAMPS} RETURNING a, (SELECT gen_random_uuid())"))
+        assert outcome(client, STAMPED) == [(1, 1, 0)], f"two subqueries of DO UPDATE gave {outcome(client, STAMPED)}"
+        assert len(returned) == 1 and len(set(returned.pop())) == 2, "the subquery of RETURNING did not have one value of its own"
+        for condition in WINNERS:
+            for _ in range(3):
+                tag = outcome(client, f"{upsert} n = 1 WHERE {condition}")
+                assert tag == "INSERT 0 1000", f"DO UPDATE … WHERE {condition} gave {tag}"
+                returned = outcome(client, f"UPDATE t SET n = 2 RETURNING {condition}")
+                assert returned.count((True,)) == 1000, f"RETURNING {condition} held for {returned.count((True,))} rows"
