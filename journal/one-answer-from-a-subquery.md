@@ -18,6 +18,8 @@ Each copy ran its subqueries again, and a limit, a window or `random()` then gav
 
 Order cannot tell the copies in a `MERGE` from each other. So there are no longer any: if a condition has a subquery, the clause is chosen once, in a `LATERAL` subquery.
 
+A recheck also ran its query for each batch of conflicting rows, which with long keys meant hundreds of runs of a subquery. It now gathers 32 MiB of rows for each run.
+
 ## What it costs
 
 Only a subquery that may give other rows is kept, and only in a query that may run again. It is then computed whole and first, on the coordinator, with its rows on disk beyond 16 MiB.

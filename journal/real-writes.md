@@ -36,13 +36,15 @@ others would get `40001` for rows that nobody changed. So they only join the rea
 - If those entries are gone, a lone statement starts over if a table that its subqueries read has been written. Otherwise it takes the row that has the key, as it would have had it begun later.
 - A lone statement under `REPEATABLE READ` always starts over, so a large one can make its table's writers wait for as long as it takes.
 
-None of these was timed. Blind writes run none of the new code.
+One gap is left, [WR-20](bugs/wr-20-a-write-that-the-log-has-forgotten.md). None of these costs was timed. Blind writes run none of the new code.
 
 ## The commit loop
 
 It had eight places that started over, most with their own test of whether the statement is lone. They now all say that the transaction was overtaken, and one place decides what follows.
+A lone statement also gave up after 32 rounds under locks, which a busy machine showed by letting short leases run out. It no longer does.
 
 ## The random test
 
 `tests/bugs/writes/random_races.py` needed to hold a lone statement between its snapshot and its commit, without sleeping. The statement reads a table that only the store has, during an outage of the store.
 Twenty races share each outage. PostgreSQL runs the same race behind an advisory lock, and then the other orders.
+Before the fixes, 24 of its 300 seeds went wrong, with some for each of the five bugs. After them, none of 1,800 did.

@@ -4,8 +4,8 @@
 
 **Cause.** Each batch is a query of its own.
 
-**Fix.** The first batch [keeps](../one-answer-from-a-subquery.md) the rows of such subqueries for the others.
+**Fix.** The first batch [keeps](../one-answer-from-a-subquery.md) the rows of such subqueries for the others. `SELECT DISTINCT ON` had the same fault, since its key is copied to the sort and to the select list. A key that has such a subquery is now computed once, below them.
 
 **Cost.** They are held until the statement ends.
 
-**Test.** `every_batch_has_the_answers_of_the_first` in `tests/bugs/writes/single_answers.py`.
+**Test.** `every_batch_has_the_answers_of_the_first` and the next case in `tests/bugs/writes/single_answers.py`.

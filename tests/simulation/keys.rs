@@ -13,10 +13,10 @@ use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use futures::future::join_all;
-use silt_core::Result;
 use silt_core::access::RoleId;
+use silt_core::{Lsn, Result};
 use silt_fold::Context;
-use silt_log::{CommitDelay, SourcePosition};
+use silt_log::{CommitDelay, ReadSet, ReadSetKind, SourcePosition};
 use silt_query::{Engine, EngineSettings, Query, QuerySettings};
 use silt_scan::reader::TableReader;
 use silt_statements::SqlWriter;
@@ -140,4 +140,25 @@ async fn run(seed: u64) {
 #[test]
 fn every_insert_adds_its_rows_once_and_no_value_is_given_twice() {
     (0..8).for_each(|seed| simulate(run(seed)));
+}
+
+/// The lock lasts longer than any one proposal waits, and than `txn.retry_timeout`.
+#[test]
+fn a_lone_upsert_of_every_column_outwaits_a_lock() {
+    simulate(async {
+        let mut cluster = Cluster::start(0, Default::default()).await;
+        let node = QueryNode::start(&mut cluster, "writer").await;
+        node.commit(1, &["CREATE TABLE t (k BIGINT PRIMARY KEY, n BIGINT)"]).await;
+        let log = &node.context.log;
+        let table = *log.snapshot().await.unwrap().catalog.tables.keys().next().unwrap();
+        let whole = ReadSet { table, since: Lsn::ZERO, keys: None, kind: ReadSetKind::Unchanged };
+        let _lock = log.lock_tables(vec![whole], Duration::from_secs(200)).await.unwrap();
+
+        let began = tokio::time::Instant::now();
+        let transaction = node.transactions.begin(RoleId::ADMIN, CommitDelay::Off);
+        let upsert = "INSERT INTO t VALUES (1, 5) ON CONFLICT (k) DO UPDATE SET n = EXCLUDED.n";
+        SqlWriter::default().execute_and_commit(transaction, upsert, &[], &Arc::default()).await.unwrap();
+        assert!(began.elapsed() >= Duration::from_secs(200), "the lock did not hold it");
+        assert_eq!(node.numbers("SELECT k, n FROM t").await, [1, 5]);
+    });
 }

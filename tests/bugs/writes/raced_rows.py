@@ -159,3 +159,14 @@ def a_block_does_not_empty_another_table_than_it_archived():
         run(client, "DELETE FROM t", "COMMIT")
         kept = outcome(other, "SELECT k FROM t UNION ALL SELECT k FROM u UNION ALL SELECT k FROM archive ORDER BY 1")
         assert kept == [(1,), (2,)], f"the rows 1 and 2 became {kept}"
+
+
+@case
+def a_write_of_the_same_bytes_is_a_conflict_after_its_entry_is_gone():
+    with Cluster(*FORGETFUL, "--set=log.retention_bytes=1") as cluster:
+        client, other = sessions(cluster, "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0)")
+        assert run(client, REPEATABLE, "UPDATE t SET n = n") and run(other, "UPDATE t SET n = n")
+        for _ in range(3):
+            assert run(other, "INSERT INTO t SELECT i, 0 FROM generate_series(10, 20000) i", "CREATE SNAPSHOT s", "DROP SNAPSHOT s")
+        done = outcome(client, "COMMIT")
+        assert done == "40001", f"both updated the row, and the second got {done}"

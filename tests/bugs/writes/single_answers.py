@@ -58,3 +58,13 @@ def every_batch_has_the_answers_of_the_first():
                 assert tag == "INSERT 0 1000", f"DO UPDATE … WHERE {condition} gave {tag}"
                 returned = outcome(client, f"UPDATE t SET n = 2 RETURNING {condition}")
                 assert returned.count((True,)) == 1000, f"RETURNING {condition} held for {returned.count((True,))} rows"
+
+
+@sharing_case
+def a_key_of_distinct_on_is_the_value_that_is_selected():
+    [client] = sessions(lasting(Cluster), SETUP, count=1)
+    for condition in WINNERS:
+        for key in "1", "won", condition:
+            for _ in range(5):
+                rows = outcome(client, f"SELECT DISTINCT ON ({key}) {condition} AS won, k FROM t ORDER BY {key}, k")
+                assert [row[0] for row in rows] == [False, True], f"DISTINCT ON ({key}) gave {rows}"

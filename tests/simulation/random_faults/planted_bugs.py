@@ -122,8 +122,8 @@ SQL_BUGS = {
     # A transaction commits although another has changed a row that it read.
     "conflict-not-verified": (
         "txn/src/commit/repair.rs",
-        "_ => before.row != after.row || after.outranks(&change),",
-        "_ => before.row.is_some() != after.row.is_some() || after.outranks(&change),",
+        "if conflicting.overtakes(workspace, step, &picked).await? {",
+        "if conflicting.overtakes(workspace, step, &picked).await? && false {",
     ),
 }
 

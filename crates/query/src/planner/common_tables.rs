@@ -12,12 +12,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{Result, TableReference, not_impl_err};
+use datafusion::common::{Column, Result, TableReference, not_impl_err};
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::{Distinct, DistinctOn, Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
 use silt_exec::materialized::{MARKS, Materialized, STATEMENT_MARKS, as_marked};
 use silt_exec::statement::StatementValues;
-use silt_sql::plan_walk::WalkPlan;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_syntax::dialect::with_names::Declarations;
 
 use super::decorrelation::{is_correlated, is_repeatable_step, reads_work_table};
@@ -94,6 +95,43 @@ pub(super) fn mark_subqueries(plan: LogicalPlan, query: &str) -> Result<LogicalP
         Ok(Transformed::new(node, is_kept, TreeNodeRecursion::Jump))
     })?;
     Ok(marked.data)
+}
+
+/// A key of `DISTINCT ON` is copied to the sort and to the select list. If it has a subquery that is not repeatable, this computes it
+/// once, in a projection below.
+pub(super) fn share_distinct_keys(node: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Distinct(Distinct::On(on)) = &node else { return Ok(node) };
+    let may_differ = |part: &Expr| match part {
+        Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. }) => Ok(!is_repeatable(&subquery.subquery)?),
+        _ => Ok(false),
+    };
+    let mut keys = Vec::new();
+    for key in on.on_expr.iter().chain(on.sort_expr.iter().flatten().map(|key| &key.expr)) {
+        if key.exists(may_differ)? && !keys.contains(&key.clone().unalias()) {
+            keys.push(key.clone().unalias());
+        }
+    }
+    if keys.is_empty() {
+        return Ok(node);
+    }
+    let name = |index: usize| format!("__distinct_key_{}", on.input.schema().fields().len() + index);
+    let shared = |value: &Expr| {
+        let index = keys.iter().position(|key| *key == value.clone().unalias())?;
+        Some(Expr::Column(Column::new_unqualified(name(index))))
+    };
+    let columns = on.input.schema().columns().into_iter().map(Expr::Column);
+    let computed = keys.iter().enumerate().map(|(index, key)| key.clone().alias(name(index)));
+    let rows = LogicalPlanBuilder::from(Arc::clone(&on.input)).project(columns.chain(computed))?.build()?;
+    let as_key = |key: &Expr| shared(key).unwrap_or_else(|| key.clone());
+    let items = on.select_expr.iter().zip(on.schema.fields());
+    let items =
+        items.map(|(item, field)| shared(item).map_or_else(|| item.clone(), |column| column.alias(field.name())));
+    let order = on.sort_expr.as_ref().map(|keys| keys.iter().map(|key| key.with_expr(as_key(&key.expr))).collect());
+    let on = DistinctOn::try_new(on.on_expr.iter().map(as_key).collect(), items.collect(), order, Arc::new(rows))?;
+    Ok(LogicalPlan::Distinct(Distinct::On(on)))
 }
 
 fn is_kept_for_statement(node: &LogicalPlan) -> bool {

@@ -298,7 +298,7 @@ fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafu
 fn prepare_nodes(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
     let prepared = plan.transform_down_throughout(|node| {
         structure::check(&node)?;
-        let node = common_tables::keep_order(node)?;
+        let node = common_tables::share_distinct_keys(common_tables::keep_order(node)?)?;
         let node = draws::draw_below(beside_sets::lift_volatile_items(quoted_cells::restore(node)?)?)?;
         ordering::inherit(limits::resolve_counts(node)?).map(Transformed::yes)
     })?;

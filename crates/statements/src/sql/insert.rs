@@ -246,6 +246,13 @@ pub(super) async fn insert_runs(
         let keys = Vec::from_iter(keys.take(MAX_READ_AHEAD_KEYS));
         Box::pin(read_ahead(workspace, &target.table, &keys)).await?;
     }
+    // Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement while it finds its rows.
+    let reads = matches!(target.source, InsertSource::Query(_)) || matches!(on_conflict, OnConflict::Update { .. });
+    let mut _durable_pin = None;
+    if workspace.is_lone() && insert.on.is_some() && reads {
+        let snapshot = workspace.snapshot().await?;
+        _durable_pin = Some(workspace.resources().engine.reader().pin_durably(snapshot));
+    }
     let mut write = TableWrite::new(&target.table, None);
     let resources = workspace.resources().clone();
     let start = |values| -> Result<_> {

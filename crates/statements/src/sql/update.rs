@@ -21,6 +21,7 @@ use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, key};
+use silt_host::Reservation;
 use silt_query::QueryScope;
 use silt_scan::reader::DeferredPin;
 use silt_scan::reader::ReadSnapshot;
@@ -42,6 +43,16 @@ use super::{Done, by_key, point, target};
 
 /// The relation that takes the target's place when only some of its rows are read.
 const CHOSEN: &str = "chosen rows";
+/// A query costs as much for one row as for many if it has subqueries, so the rows of a recheck are gathered up to this size.
+const RECHECK_BYTES: usize = 32 << 20;
+
+/// The rows for which all or a part of the query must run again.
+struct RowsToRecheck {
+    /// Their condition still holds.
+    matching: Vec<Bytes>,
+    unsure: Vec<Bytes>,
+    memory: Reservation,
+}
 
 /// A request that is ready to run, and to run again.
 pub(super) struct PreparedUpdate {
@@ -325,7 +336,7 @@ impl PreparedUpdate {
         rules: &RecheckRules,
         deleted: &Deleted,
         first_read: &ReadSnapshot,
-        redone: &mut TableWrite,
+        (redone, rows): (&mut TableWrite, &mut RowsToRecheck),
     ) -> Result<()> {
         let (table, schema) = (&self.table, &self.table.schema);
         let (now, keys) = (workspace.snapshot().await?, keys_of(batch)?);
@@ -336,7 +347,7 @@ impl PreparedUpdate {
         let mut changes = batch.iter();
         let mut has_old_rows = rules.has_shortcut();
         while let Some(piece) = new_rows.next_piece(workspace.overlay()).await? {
-            let (mut kept, mut matching, mut unsure) = (BatchBuilder::default(), Vec::new(), Vec::new());
+            let mut kept = BatchBuilder::default();
             for (new, change) in piece.into_iter().zip(&mut changes) {
                 // The snapshot of a later round has no durable pin. The statement can do without it.
                 let old = if has_old_rows { old_rows.next(workspace.overlay()).await.ok() } else { None };
@@ -352,20 +363,35 @@ impl PreparedUpdate {
                         let row = &overlay::merged(schema, &new, row, &assigned)?;
                         kept.push(Change { action: Action::Upsert { row }, ..change });
                     }
-                    (Recheck::Assignments, _) => matching.push(new),
-                    _ => unsure.push(new),
+                    (needed, _) => {
+                        rows.memory.grow((new.len() + size_of::<Bytes>()) as u64);
+                        if let Recheck::Assignments = needed { &mut rows.matching } else { &mut rows.unsure }.push(new);
+                    }
                 }
                 if kept.size_bytes() >= workspace.resources().settings.batch_bytes {
                     workspace.keep(redone, std::mem::take(&mut kept).finish(table.id, schema.version)).await?;
                 }
             }
             workspace.keep(redone, kept.finish(table.id, schema.version)).await?;
-            let mut unconditional = self.query.clone();
-            syntax::select_of(&mut unconditional).selection = None;
-            run_on_rows(workspace, self, unconditional, &matching, None, redone).await?;
-            metrics::counter!("silt_txn_rechecked_rows_total").increment(unsure.len() as u64);
-            update_rows(workspace, self, &unsure, None, redone).await?;
+            if rows.memory.bytes() >= RECHECK_BYTES as u64 {
+                self.recheck(workspace, rows, redone).await?;
+            }
         }
+        Ok(())
+    }
+
+    async fn recheck(
+        &self,
+        workspace: &mut Workspace,
+        rows: &mut RowsToRecheck,
+        redone: &mut TableWrite,
+    ) -> Result<()> {
+        let mut unconditional = self.query.clone();
+        syntax::select_of(&mut unconditional).selection = None;
+        run_on_rows(workspace, self, unconditional, &std::mem::take(&mut rows.matching), None, redone).await?;
+        metrics::counter!("silt_txn_rechecked_rows_total").increment(rows.unsure.len() as u64);
+        update_rows(workspace, self, &std::mem::take(&mut rows.unsure), None, redone).await?;
+        rows.memory.shrink(rows.memory.bytes());
         Ok(())
     }
 }
@@ -394,10 +420,13 @@ impl Redo for PreparedUpdate {
             };
             let mut redone = TableWrite::new(table, Some(ReadBasis::new(&now, ConflictRepair::Redo)));
             let rules = RecheckRules::of(&self.query, &self.alias, &table.schema, &self.columns);
+            let mut rows =
+                RowsToRecheck { matching: vec![], unsure: vec![], memory: resources.budgets.working_memory() };
             for buffered in &conflicting.batches {
                 let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
-                self.redo_batch(workspace, &batch, &rules, &deleted, first_read, &mut redone).await?;
+                self.redo_batch(workspace, &batch, &rules, &deleted, first_read, (&mut redone, &mut rows)).await?;
             }
+            self.recheck(workspace, &mut rows, &mut redone).await?;
             Ok(Some(redone))
         })
     }

@@ -8,7 +8,7 @@
 //! Read sets alone keep the commit correct. A lock that expires costs only another round, with a longer lock. So a lone
 //! statement, which can always be run again, commits in the end.
 //!
-//! Whatever cannot be repaired is [`Stop::Overtaken`]. A lone statement then starts over, and any other transaction fails.
+//! Whatever cannot be repaired is [`Setback::Overtaken`]. A lone statement then starts over, and any other transaction fails.
 
 mod copied_back;
 mod growth;
@@ -45,13 +45,13 @@ pub enum CommitEnding {
 }
 
 /// Why the rounds end without a commit.
-enum Stop {
+enum Setback {
     /// Another transaction has changed something that this one relied on. Nothing was written.
     Overtaken(Error),
     Failed(Error),
 }
 
-impl From<Error> for Stop {
+impl From<Error> for Setback {
     fn from(error: Error) -> Self {
         Self::Failed(error)
     }
@@ -78,8 +78,8 @@ impl OptimisticCommit {
         Box::pin(async move {
             let ending = match self.rounds(workspace).await {
                 Ok(rows_gained) => Ok(CommitEnding::Committed { rows_gained }),
-                Err(Stop::Overtaken(_)) if workspace.is_lone() => return Ok(CommitEnding::StartOver),
-                Err(Stop::Overtaken(error) | Stop::Failed(error)) => Err(error),
+                Err(Setback::Overtaken(_)) if workspace.is_lone() => return Ok(CommitEnding::StartOver),
+                Err(Setback::Overtaken(error) | Setback::Failed(error)) => Err(error),
             };
             if let Some(lock) = self.lock.take() {
                 workspace.resources().engine.log().unlock_tables(lock).await;
@@ -89,7 +89,7 @@ impl OptimisticCommit {
     }
 
     /// Returns by how much the repairs have changed the number of rows.
-    async fn rounds(&mut self, workspace: &mut Workspace) -> Result<i64, Stop> {
+    async fn rounds(&mut self, workspace: &mut Workspace) -> Result<i64, Setback> {
         let log = workspace.resources().engine.log().clone();
         let reloaded = protect(workspace).await?;
         let mut stager = None;
@@ -117,7 +117,7 @@ impl OptimisticCommit {
             }
             if workspace.assumed().is_some() {
                 metrics::counter!("silt_txn_outdated_catalogs_total").increment(1);
-                return Err(Stop::Overtaken(needs_snapshot()));
+                return Err(Setback::Overtaken(needs_snapshot()));
             }
             let was_too_busy = outcome.is_none();
             let was_altered = matches!(outcome, Some(Outcome::SchemaChanged(_) | Outcome::CatalogChanged));
@@ -125,7 +125,7 @@ impl OptimisticCommit {
                 Some(Outcome::Conflict { checked, conflicts }) => (checked, conflicts),
                 // With no read set it has nothing to lock, and it has lost to DDL that is done.
                 Some(Outcome::CatalogChanged) if workspace.is_lone() && reads.all.is_empty() => {
-                    return Err(Stop::Overtaken(table_changed()));
+                    return Err(Setback::Overtaken(table_changed()));
                 }
                 _ => {
                     workspace.forget_view();
@@ -148,7 +148,7 @@ impl OptimisticCommit {
             let searched = workspace.writes().table_reads().len();
             // A reload has read nothing that an `ALTER` could make untrue.
             if (was_altered && searched > reloaded) || conflicts.iter().any(|conflict| conflict.read_set < searched) {
-                return Err(Stop::Overtaken(table_changed()));
+                return Err(Setback::Overtaken(table_changed()));
             }
             rows_gained += Box::pin(repair::catch_up(workspace, &reads, conflicts, checked, was_altered)).await?;
             has_moved = true;
@@ -192,13 +192,13 @@ impl OptimisticCommit {
 }
 
 /// Adds what the steps need only as a whole. Returns how many read sets are those of a [`reload`].
-async fn protect(workspace: &mut Workspace) -> Result<usize, Stop> {
+async fn protect(workspace: &mut Workspace) -> Result<usize, Setback> {
     if let Some(schema) = temporary::schema_used(workspace.writes()) {
         Box::pin(temporary::apply_commit_actions(workspace, &schema)).await?;
     }
     // Only the log can confirm a catalog that was assumed.
     if workspace.assumed().is_some() && (workspace.writes().is_empty() || workspace.writes().has_ddl()) {
-        return Err(Stop::Overtaken(needs_snapshot()));
+        return Err(Setback::Overtaken(needs_snapshot()));
     }
     copied_back::protect(workspace);
     if !workspace.writes().has_ddl() {
@@ -211,14 +211,14 @@ async fn protect(workspace: &mut Workspace) -> Result<usize, Stop> {
 }
 
 /// Gives the writes that another's `ALTER` has converted their hints, and holds them to their tables' new checks.
-async fn complete_converted(workspace: &mut Workspace, has_moved: bool) -> Result<(), Stop> {
+async fn complete_converted(workspace: &mut Workspace, has_moved: bool) -> Result<(), Setback> {
     if !has_moved && !workspace.is_lone() && has_unchecked(workspace) {
         // The last statement's snapshot may be too old to read.
         Box::pin(workspace.refresh()).await?;
     }
     if workspace.writes_mut().table_writes_mut().any(|write| write.coverage == ColumnCoverage::LacksHints) {
         if workspace.is_lone() {
-            return Err(Stop::Overtaken(table_changed()));
+            return Err(Setback::Overtaken(table_changed()));
         }
         Box::pin(repair::add_hints(workspace)).await?;
     }

@@ -6,7 +6,7 @@ use silt_core::{Error, Lsn, Result};
 use silt_log::{Conflict, ReadSetKind};
 
 use super::read_sets::ReadSets;
-use super::{Stop, stale_rows};
+use super::{Setback, stale_rows};
 use crate::checks;
 use crate::generated_keys::check_absent;
 use crate::overtaking::{self, Conflicting};
@@ -22,14 +22,14 @@ pub(super) async fn catch_up(
     conflicts: Vec<Conflict>,
     checked: Lsn,
     was_altered: bool,
-) -> Result<i64, Stop> {
+) -> Result<i64, Setback> {
     let mut by_read_set = BTreeMap::new();
     for conflict in conflicts {
         if reads.of_stale_rows.contains(&conflict.read_set)
             && stale_rows::is_overtaken(workspace, &conflict, checked).await?
         {
             let message = "another transaction altered a table, and one of this one's keys was written meanwhile";
-            return Err(Stop::Overtaken(Error::retry(format!("{message}; nothing was written"))));
+            return Err(Setback::Overtaken(Error::retry(format!("{message}; nothing was written"))));
         }
         let steps = Vec::from_iter(reads.covered_steps.iter().filter(|it| it.1 == conflict.read_set).map(|it| it.0));
         if !steps.is_empty() {
@@ -42,7 +42,7 @@ pub(super) async fn catch_up(
     }
     match workspace.move_to(workspace.resources().engine.log().snapshot().await?).await {
         // Someone's DDL has left its changes unusable.
-        Err(error) if error.is_retry() => return Err(Stop::Overtaken(error)),
+        Err(error) if error.is_retry() => return Err(Setback::Overtaken(error)),
         moved => moved?,
     };
     let mut rows_gained = 0;
@@ -63,7 +63,7 @@ pub(super) async fn catch_up(
     Ok(rows_gained)
 }
 
-async fn repair(workspace: &mut Workspace, step: usize, conflicting: &mut Conflicting) -> Result<i64, Stop> {
+async fn repair(workspace: &mut Workspace, step: usize, conflicting: &mut Conflicting) -> Result<i64, Setback> {
     let resources = workspace.resources().clone();
     let (picked, _buffer) = conflicting.pick(workspace, step).await?;
     if picked.batches.is_empty() {
@@ -71,7 +71,7 @@ async fn repair(workspace: &mut Workspace, step: usize, conflicting: &mut Confli
     }
     let write = workspace.writes_mut().table_write_at(step);
     let ReadBasis { snapshot: first_read, repair, .. } = write.basis.clone().expect("it has a read set");
-    let overtaken = || Stop::Overtaken(overtaking::row_changed(&picked.table));
+    let overtaken = || Setback::Overtaken(overtaking::row_changed(&picked.table));
     let mut redone = match &repair {
         ConflictRepair::StartOver => return Err(overtaken()),
         ConflictRepair::RequireAbsent(generated) => {

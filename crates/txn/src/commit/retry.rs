@@ -13,8 +13,6 @@ const SHORTEST_LOCK: Duration = Duration::from_millis(20);
 const TOLERABLE_LOCK: Duration = Duration::from_millis(100);
 /// However long the first round took, there is time for this many more like it.
 const FEWEST_ROUNDS: u32 = 4;
-/// A lone statement has at least this many rounds under a lock. Only faults can cost it more than a few.
-const LONE_LOCKS: u32 = 32;
 /// So many locks cover only the keys that were read. If those have not helped, the statement wants other keys each time.
 const KEY_LOCKS: u32 = 3;
 
@@ -26,7 +24,8 @@ pub(super) struct RetryPolicy {
     round_began: Instant,
     last_round: Duration,
     locks: u32,
-    fewest_locks: u32,
+    /// A lone statement never gives up. Each round that it loses is one in which another has won, or its lock has run out.
+    is_lone: bool,
 }
 
 impl RetryPolicy {
@@ -39,7 +38,7 @@ impl RetryPolicy {
             round_began: Instant::now(),
             last_round: Duration::MAX,
             locks: 0,
-            fewest_locks: if is_lone { LONE_LOCKS } else { 0 },
+            is_lone,
         }
     }
 
@@ -56,7 +55,7 @@ impl RetryPolicy {
             self.limit = self.limit.max(FEWEST_ROUNDS * round);
         }
         let first_loss = *self.first_loss.get_or_insert_with(Instant::now);
-        if first_loss.elapsed() > self.limit && self.locks >= self.fewest_locks {
+        if first_loss.elapsed() > self.limit && !self.is_lone {
             return Err(Error::retry("other writers kept changing the same rows; nothing was written"));
         }
         self.losses += 1;

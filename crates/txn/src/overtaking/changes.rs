@@ -43,6 +43,7 @@ pub(super) async fn search(
     (since, until): (Lsn, Lsn),
     wants: impl Fn(&KeyHash) -> bool + Sync,
 ) -> Result<Option<ChangesByKey>> {
+    metrics::counter!("silt_txn_log_searches_total").increment(1);
     let pick = |batch: &Batch| {
         let mut picked = Vec::new();
         if batch.hashes.iter().any(|hash| wants(&hash)) {

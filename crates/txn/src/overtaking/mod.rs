@@ -75,7 +75,6 @@ impl Conflicting {
     /// What was done to the keys of this step and the earlier ones.
     async fn changes(&mut self, workspace: &Workspace, step: usize) -> Result<Option<&ChangesByKey>> {
         if self.changes.is_none() {
-            metrics::counter!("silt_txn_log_searches_total").increment(1);
             let Self { table, steps, earliest, checked, keys, .. } = &*self;
             let writes = steps.iter().filter(|&&it| it <= step).map(|&it| write_at(workspace.writes(), it).0);
             let filter = HashFilter::of(&Vec::from_iter(writes));
@@ -120,8 +119,8 @@ impl Conflicting {
                 let (_, change) = change?;
                 let has_changed = match only_versions {
                     true => after.outranks(&change) != before.outranks(&change),
-                    // A row that outranked the change then, and is the same now, changes nothing about its result.
-                    false if before.row.is_some() && before.outranks(&change) => before.row != after.row,
+                    // A row or a delete that outranked the change then, and still does, changes nothing about its result.
+                    false if before.outranks(&change) => before.row != after.row || !after.outranks(&change),
                     false => {
                         lookalikes.extend(after.row.as_ref().map(|_| (KeyId::of(change.key), after.version)));
                         before.row != after.row || after.outranks(&change)
