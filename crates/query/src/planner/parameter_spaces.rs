@@ -246,12 +246,18 @@ fn places_of(
 
 /// The probes among values that take their common type, each with that type unless it is `VARCHAR`. `types` are those of the values.
 fn among_choices(expr: &logical::Expr, types: &[TextType]) -> Vec<(usize, Wanted)> {
-    let is_choice = match expr {
-        logical::Expr::ScalarFunction(call) => ["coalesce", "greatest", "least", "nullif"].contains(&call.name()),
-        logical::Expr::Case(case) => case.expr.is_none(),
-        other => matches!(other, logical::Expr::InList(_)),
+    // A list's item goes with its subject, and the default of `lag` with its value, whatever the other children are.
+    let (is_choice, subject) = match expr {
+        logical::Expr::ScalarFunction(call) => {
+            (["coalesce", "greatest", "least", "nullif"].contains(&call.name()), None)
+        }
+        logical::Expr::Case(case) => (case.expr.is_none(), None),
+        logical::Expr::InList(list) => (true, Some(&*list.expr)),
+        logical::Expr::WindowFunction(call) => (["lag", "lead"].contains(&call.fun.name()), call.params.args.first()),
+        _ => (false, None),
     };
-    let wanted = match types.iter().flatten().next() {
+    let deciding = if subject.is_some_and(|it| it.as_literal().is_none()) { 1 } else { types.len() };
+    let wanted = match types.iter().take(deciding).flatten().next() {
         None if is_choice => Wanted::Text,
         Some(Nominal::Char { .. }) if is_choice => Wanted::Char,
         _ => return Vec::new(),
@@ -282,6 +288,7 @@ fn read_as_texts(expr: &mut Expr) -> Vec<&mut Expr> {
         } => {
             vec![left, right]
         }
+        Expr::BinaryOp { op: Arrow | LongArrow | Question, right, .. } => vec![right],
         Expr::Like { expr, pattern, .. }
         | Expr::ILike { expr, pattern, .. }
         | Expr::SimilarTo { expr, pattern, .. } => vec![expr, pattern],

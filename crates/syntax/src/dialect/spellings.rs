@@ -311,7 +311,9 @@ impl Dialect<'_> {
         {
             return Ok(Some(string(former)));
         }
-        let variable = |name: &str| self.session.settings().variable(&name.to_lowercase()).map(string);
+        // A bare literal would lose its last spaces beside a `CHAR(n)`, where a text keeps them.
+        let text = |value: &str| if value.ends_with(' ') { cast(string(value), DataType::Text) } else { string(value) };
+        let variable = |name: &str| self.session.settings().variable(&name.to_lowercase()).map(text);
         Ok(match &*last_name(&function.name) {
             "current_user" | "user" | "current_role" => {
                 self.session.role_name(self.session.current_user())?.map(string)
