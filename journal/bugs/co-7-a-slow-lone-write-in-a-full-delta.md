@@ -12,4 +12,4 @@
 
 **What is left.** From 90% of the budget, a durable pin ends too unless a checkpoint has saved it, and the statement still does not start over.
 
-**Case.** `lasting_snapshots.a_slow_lone_upsert_outlasts_others_who_fill_the_delta`, which is expected to fail.
+**Case.** `slow_readers.a_slow_lone_upsert_outlasts_others_who_fill_the_delta`, which is expected to fail.

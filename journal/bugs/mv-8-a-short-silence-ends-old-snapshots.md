@@ -8,4 +8,4 @@
 
 **Cause,** as read. The 5.5 minutes for which a pin outlasts its node count from when the pin was made, and not from when the node fell silent (`fold/src/plan/horizon.rs`).
 
-**Case.** `lasting_snapshots.a_snapshot_outlasts_a_short_pause_of_its_node`, which is expected to fail.
+**Case.** `slow_readers.a_snapshot_outlasts_a_short_pause_of_its_node`, which is expected to fail.
