@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::Volatility;
 use datafusion::physical_expr::ScalarFunctionExpr;
-use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
@@ -62,11 +62,13 @@ impl SummaryDefinition {
         for key in &grouping.asked.keys {
             match is_of_scan(chain, key).then(|| typed(key)).flatten() {
                 Some(dimension) if !key.is::<Column>() => dimensions.push(dimension),
+                _ if !key.is::<Column>() && may_tell_zeros_apart(chain, key) => return None,
                 _ => needed.extend(columns_of(key)),
             }
         }
         for (clause, _) in chain.clauses().zip(&roles).filter(|(_, role)| **role == StepRole::PutOff) {
             match clause {
+                Clause::Filter(conjunct) if may_tell_zeros_apart(chain, conjunct) => return None,
                 Clause::Filter(conjunct) => needed.extend(columns_of(conjunct)),
                 Clause::Join(key) => needed.push(key.vector),
             }
@@ -106,6 +108,16 @@ impl SummaryDefinition {
         );
         postcard::to_stdvec(&name).ok()
     }
+}
+
+/// Whether it does more with a float of the scan than to compare it. A summary has -0 and 0 in one group, which shows only one of them.
+fn may_tell_zeros_apart(chain: &Chain, expr: &Expr) -> bool {
+    if let Some(column) = expr.downcast_ref::<Column>() {
+        let column = chain.scan().spec().columns.get(column.index());
+        return column.is_some_and(|it| matches!(it.ty, ColumnType::Real | ColumnType::Double));
+    }
+    let compares = expr.downcast_ref::<BinaryExpr>().is_some_and(|it| it.op().supports_propagation());
+    expr.children().into_iter().any(|part| !(compares && part.is::<Column>()) && may_tell_zeros_apart(chain, part))
 }
 
 /// An expression is spelt as it would be sent to a worker, which is known to lose nothing. Columns go by id and
