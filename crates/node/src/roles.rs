@@ -147,9 +147,11 @@ impl Node {
         let loader = self.loader(log.clone(), resources.load_cores);
         silt_statements::serve_loads(&transactions, loader, resources.external_stores, routes);
         let (me, mut workers) = (self.member.clone(), TaskWorkers::default());
-        let alter_table: silt_source::AlterTable =
-            |transaction, ddl| silt_statements::apply_ddl(transaction, ddl).boxed();
-        let sources = silt_source::serve(&mut workers, transactions.clone(), resources.source_keys, alter_table);
+        let rules = silt_source::TableRules {
+            alter_table: |transaction, ddl| silt_statements::apply_ddl(transaction, ddl).boxed(),
+            policy_using: silt_statements::policy_using,
+        };
+        let sources = silt_source::serve(&mut workers, transactions.clone(), resources.source_keys, rules);
         let keeping_rollups = engine.clone().keep_rollups(fleet.clone(), routes);
         let keeping_summaries = engine.keep_summaries();
         let watching_zones = fleet.clone().watch_other_zones();

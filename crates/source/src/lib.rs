@@ -46,5 +46,5 @@ mod verdict;
 pub use self::held::GapKeeper;
 pub use self::kafka::table_of_topic;
 pub use self::manage::{NewSource, OriginName, add_table, add_topics, create_source, reconnect};
-pub use self::node::AlterTable;
+pub use self::node::{AlterTable, TableRules};
 pub use self::task::serve;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::Result;
-use silt_core::catalog::DatabaseSource;
+use silt_core::catalog::{Catalog, DatabaseSource, Table};
 use silt_host::sealing::SealingKeys;
 use silt_log::{Ddl, LogClient};
 use silt_txn::{Transaction, TransactionManager};
@@ -26,13 +26,20 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 const UNBUFFERED_BYTES: usize = 16 << 20;
 const STATES: [&str; 5] = ["copying", "following", "paused", "failed", "dropping"];
 
-/// Adds an `ALTER TABLE` to a transaction, with what that does to the table's views. The crate that can do so comes after this one.
+/// Adds an `ALTER TABLE` to a transaction, with what that does to the table's views.
 pub type AlterTable = for<'a> fn(&'a mut Transaction, Ddl) -> BoxFuture<'a, Result<bool>>;
+
+/// What a source needs to know of a table's views and policies. The crate that can read those comes after this one.
+pub struct TableRules {
+    pub alter_table: AlterTable,
+    /// Names a policy that uses the column, if there is one.
+    pub policy_using: fn(&Catalog, &Table, &str) -> Result<Option<String>>,
+}
 
 pub(crate) struct SourceNode {
     pub manager: TransactionManager,
     pub keys: Arc<SealingKeys>,
-    pub alter_table: AlterTable,
+    pub rules: TableRules,
     pub copy_readers: Semaphore,
     pub rewriters: Semaphore,
     pub comparers: Semaphore,
@@ -42,12 +49,12 @@ pub(crate) struct SourceNode {
 }
 
 impl SourceNode {
-    pub fn new(manager: TransactionManager, keys: Arc<SealingKeys>, alter_table: AlterTable) -> Self {
+    pub fn new(manager: TransactionManager, keys: Arc<SealingKeys>, rules: TableRules) -> Self {
         let copy_readers = Semaphore::new(MAX_COPY_READERS);
         Self {
             manager,
             keys,
-            alter_table,
+            rules,
             copy_readers,
             rewriters: Semaphore::new(MAX_REWRITERS),
             comparers: Semaphore::new(MAX_COMPARERS),

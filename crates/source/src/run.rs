@@ -110,7 +110,7 @@ impl SourceRun {
         let name = table_in(transaction.workspace(), table).await?.name.clone();
         let place = format!("following a change to the columns of {name}");
         let altered =
-            (self.node.alter_table)(transaction, Ddl::AlterTable { name, if_exists: false, alterations }).await;
+            (self.node.rules.alter_table)(transaction, Ddl::AlterTable { name, if_exists: false, alterations }).await;
         altered.map(drop).map_err(|error| error.context(place))
     }
 

@@ -14,7 +14,7 @@ use silt_txn::TransactionManager;
 
 use crate::copy::copy;
 use crate::follow::follow;
-use crate::node::{AlterTable, SourceNode};
+use crate::node::{SourceNode, TableRules};
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::inspect::{ServerIdentity, identify};
 use crate::postgres::slot::{self, SlotState};
@@ -26,10 +26,10 @@ pub fn serve(
     workers: &mut TaskWorkers,
     manager: TransactionManager,
     keys: Arc<SealingKeys>,
-    alter_table: AlterTable,
+    rules: TableRules,
 ) -> BoxFuture<'static, Infallible> {
     let keys = manager.resources().source_keys.get_or_init(|| keys).clone();
-    let node = Arc::new(SourceNode::new(manager, keys, alter_table));
+    let node = Arc::new(SourceNode::new(manager, keys, rules));
     let surveying = node.clone().keep_surveying();
     workers.add(SourceDdl::TASK_KIND, move |claim| work(node.clone(), claim));
     surveying.boxed()

@@ -29,6 +29,7 @@ pub use self::ddl::past_view::refit_view;
 pub use self::scope::{scope, scope_of_resend, shows_lasting_changes};
 pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, keep_expiring};
 // Only the benchmarks in `tools/loops` use these from outside.
+pub use self::ddl::policy_columns::policy_using;
 pub use self::sql::{CopyDecoder, CopyStatement};
 pub use self::typed_ddl::apply_ddl;
 

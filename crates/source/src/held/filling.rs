@@ -154,7 +154,7 @@ impl GapKeeper {
 
     pub(super) fn of_run(run: &SourceRun) -> Self {
         let resources = run.node.manager.resources().clone();
-        Self { resources, claim: Some(run.claim), alter_table: run.node.alter_table }
+        Self { resources, claim: Some(run.claim), alter_table: run.node.rules.alter_table }
     }
 
     async fn begin(&self) -> Result<Transaction> {

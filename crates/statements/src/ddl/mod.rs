@@ -19,6 +19,7 @@ mod past_counters;
 pub(crate) mod past_table;
 pub(crate) mod past_view;
 mod policy;
+pub(crate) mod policy_columns;
 mod policy_condition;
 mod policy_reshaping;
 mod rekey;

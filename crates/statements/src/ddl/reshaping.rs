@@ -62,6 +62,13 @@ impl Reshaping {
         }
     }
 
+    /// What it would be to drop the column.
+    pub fn of_drop(table: &Table, column: &str) -> Self {
+        let mut reshaping = Self::of_table(table, table);
+        reshaping.columns.iter_mut().filter(|(old, _)| old == column).for_each(|(_, new)| *new = None);
+        reshaping
+    }
+
     /// A source's new copy may have its columns in any order. Its views take a wider `NUMERIC`, since the server has already done so.
     pub fn of_mirror(before: &Table, after: &Table) -> Self {
         let mut reshaping = Self { moves_columns: true, ..Self::of_table(before, after) };

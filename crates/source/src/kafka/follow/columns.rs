@@ -6,10 +6,11 @@ use std::collections::BTreeSet;
 
 use futures::FutureExt;
 use silt_core::catalog::{
-    ColumnPresence, OriginTable, QuestionKind, SentColumn, TopicAnswer, TopicPlace, TopicQuestion,
+    ColumnPresence, MirroredTable, OriginTable, QuestionKind, SentColumn, TopicAnswer, TopicPlace, TopicQuestion,
 };
+use silt_core::error::SqlState;
 use silt_core::marks::{Fill, HoldReason};
-use silt_core::{ColumnType, Result};
+use silt_core::{ColumnType, Error, Result};
 
 use super::marking::KnownMarks;
 use super::questions::Meaning;
@@ -92,6 +93,7 @@ impl TopicFollower<'_> {
             Some(last) => (history.follow_overtaken(table, known.columns.len(), &record, last), None),
             None => {
                 let mut changes = history.changes(table, &record);
+                self.check_policies(place, &changes.gone).await?;
                 let Some(answered) = self.settle_heirs(index, table, &mut changes) else {
                     return self.ask_about_drop(index, table, &changes).await.map(Some);
                 };
@@ -128,6 +130,28 @@ impl TopicFollower<'_> {
             self.release_renamed_columns(place).await?;
         }
         Ok(None)
+    }
+
+    /// Fails if a policy uses one of these columns, which are about to be null. A null may well pass it.
+    pub(super) async fn check_policies(&mut self, place: usize, gone: &[u16]) -> Result<()> {
+        let run = &*self.applier.run;
+        let MirroredTable { origin, mirror, .. } = &run.source.tables[place];
+        let names = Vec::from_iter(gone.iter().map(|&column| &origin.columns[usize::from(column)].name));
+        if names.is_empty() {
+            return Ok(());
+        }
+        let catalog = run.node.log().snapshot().await?.catalog;
+        let Some(table) = catalog.tables.get(mirror) else { return Ok(()) };
+        for name in names {
+            if let Some(policy) = (run.node.rules.policy_using)(&catalog, table, name)? {
+                let message = format!(
+                    "{}.{name} is no longer sent, and would be null for {policy}: alter or drop that, and run ALTER SOURCE with RESUME",
+                    origin.name
+                );
+                return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
+            }
+        }
+        Ok(())
     }
 
     /// Moves past a record whose row is not wanted. Its columns may still show DDL.

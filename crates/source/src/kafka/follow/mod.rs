@@ -250,6 +250,13 @@ impl<'a> TopicFollower<'a> {
                 if let Some((index, reading)) = copies.iter().find_map(|&place| self.unfinished_replay(place)) {
                     return self.ask_about_replay(index, reading).await.map(Some);
                 }
+                // A new copy's topic may have no record left that shows a column going.
+                let stale =
+                    Vec::from_iter(copies.into_iter().filter(|&it| source.tables[it].state == MirrorState::Stale));
+                for place in stale {
+                    let unsent = Vec::from_iter(self.topics[place].senders.unsent_columns());
+                    self.check_policies(place, &unsent).await?;
+                }
                 self.end_copies().boxed().await?;
             }
         }

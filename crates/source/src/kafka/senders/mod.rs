@@ -175,6 +175,12 @@ impl SenderHistory {
         self.stored.marks.iter().zip(1..).filter(|(mark, _)| mark.sender == sender).map(|(_, number)| number).collect()
     }
 
+    /// The columns that no sender has now. There are none until a record has shown some.
+    pub fn unsent_columns(&self) -> impl Iterator<Item = u16> {
+        let has_any = self.is_live.contains(&true);
+        (0..).zip(&self.is_live).filter(move |&(_, &is_live)| has_any && !is_live).map(|(column, _)| column)
+    }
+
     pub fn have_others_rows(&self, sender: u32) -> bool {
         self.stored.senders.iter().any(|it| it.id != sender && it.taken.first_sent_micros.is_some())
     }
