@@ -53,7 +53,7 @@ pub(crate) struct StoreRequest {
     pub priority: Priority,
     /// Whether it first waits for room in a [`TransferWindow`].
     pub is_windowed: bool,
-    /// Whether its deadline counts from the last answer to any request.
+    /// Whether its deadline counts from the last answer to any request. It is never hedged, since that only takes from the link.
     pub is_patient: bool,
 }
 
@@ -134,7 +134,7 @@ impl RequestSender {
         } else {
             None
         };
-        request.hedged &= !window.is_congested();
+        request.hedged &= !request.is_patient && !window.is_congested();
         let mut last_failure = String::from("no reply");
         let keep_trying = async {
             let mut backoff = FIRST_BACKOFF;
@@ -259,7 +259,10 @@ impl RequestSender {
         F: Future<Output = Result<T, AttemptFailure>>,
     {
         counter!("silt_store_requests_total", "kind" => request.kind).increment(1);
-        let allowed = self.time_allowed(self.settings.attempt_timeout, request);
+        // It may have to share a slow link with all else in the window.
+        let shared_bytes = if request.is_patient { TransferWindow::MIN_BYTES } else { 0 };
+        let with_others = StoreRequest { size_bytes: request.size_bytes + shared_bytes, ..request };
+        let allowed = self.time_allowed(self.settings.attempt_timeout, with_others);
         let outcome = timeout(allowed, Box::pin(attempt())).await;
         let outcome =
             outcome.unwrap_or_else(|_| Err(AttemptFailure::Transient(format!("no reply within {allowed:?}"))));

@@ -33,6 +33,8 @@ pub(crate) struct WindowRoom<'a> {
 }
 
 impl TransferWindow {
+    pub const MIN_BYTES: u64 = (MIN_WINDOW_KIB as u64) << 10;
+
     pub fn new() -> Self {
         Self {
             free_kib: Semaphore::new(MIN_WINDOW_KIB),

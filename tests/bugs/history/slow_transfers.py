@@ -1,8 +1,48 @@
 """Backups, restores and checks work over a slow link, on a slow disk, and beside a query node that is paused."""
 
+import os
+import threading
+import time
+
+import disks
 from damaged_history import table, tool
 from harness import Cluster, case
 from operator_cases import SMALL, run
+
+# OP-6
+
+
+def link_of(bytes_per_second):
+    """A hook by which all requests and replies share one link."""
+    link = threading.Lock()
+
+    def carry(request):
+        reply = request.forward()
+        with link:
+            time.sleep((len(request.body) + len(reply[2])) / bytes_per_second)
+        return reply
+
+    return carry
+
+
+@case
+def a_backup_and_its_restore_work_over_a_slow_link():
+    """64 files of 1 MB take 26 s at 20 Mbit/s, and none may take over six."""
+    with Cluster(*SMALL) as cluster, disks.Store() as store:
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (k INT PRIMARY KEY, v BYTEA) WITH (tablets = 64)")
+        with db.cursor().copy("COPY t FROM STDIN (FORMAT binary)") as copy:
+            copy.set_types(["int4", "bytea"])
+            for k in range(16_000):
+                copy.write_row((k, os.urandom(4000)))
+        db.execute("CHECKPOINT")
+        store.hook = link_of(2_500_000)
+        code, said = tool("backup", "--dir", cluster.dir, "--to", "s3://silt/backup")
+        assert code == 0, f"a backup over a sound link says: {said[-200:]}"
+        cluster.silt("down", "--now")
+        code, said = tool("restore", "--from", "s3://silt/backup", "--no-start", "--store", "local", "--dir", f"{cluster.dir}/new")
+        assert code == 0, f"a restore over a sound link says: {said[-200:]}"
+
 
 # OP-7
 
