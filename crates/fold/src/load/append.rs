@@ -22,13 +22,15 @@ use silt_host::rpc::{Lane, Request};
 use silt_host::stall::waiting_for;
 use silt_log::{LoadPhase, OpenLoad, Snapshot};
 use silt_part::index::IndexReader;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::duplicates::{copy_to_disk, merging_bytes, open_all};
 use super::tasks::{LoadTask, TableLoader};
 
 /// A compaction that was running during the last write may need a second.
 const MAX_FOLDS: usize = 3;
+/// A wait fails after this many times `job_timeout`, which is five minutes by default, beyond when a checkpoint is due.
+const JOB_TIMEOUTS_PER_WAIT: u32 = 10;
 /// A search reads at most about this much of the table's indexes, so that the nodes share the work.
 const OLD_BYTES_PER_SEARCH: u64 = 1 << 30;
 
@@ -65,9 +67,9 @@ impl TableLoader {
             }
             let mut snapshot = log.snapshot().await?;
             // A job that began before the last write may bring files that have dead rows.
-            let last_write = snapshot.last_write(table.id);
+            let (last_write, since) = (snapshot.last_write(table.id), Instant::now());
             while first_job(&snapshot.catalog, table.id).is_some_and(|begun| begun <= last_write) {
-                snapshot = self.later_snapshot("the table's jobs to end").await?;
+                snapshot = self.later_snapshot("the table's jobs to end", since).await?;
             }
             if self.is_at_rest(&snapshot, table.id).await? {
                 let tablets = snapshot.catalog.tables[&table.id].tablets.len() as u32;
@@ -83,8 +85,9 @@ impl TableLoader {
         let id = open.load.table;
         let mut snapshot = self.context.log.snapshot().await?;
         self.check_can_commit(open, &snapshot)?;
+        let since = Instant::now();
         while first_job(&snapshot.catalog, id).is_some() {
-            snapshot = self.later_snapshot("the table's jobs to end").await?;
+            snapshot = self.later_snapshot("the table's jobs to end", since).await?;
             self.check_can_commit(open, &snapshot)?;
         }
         let table = &snapshot.catalog.tables[&id];
@@ -104,9 +107,9 @@ impl TableLoader {
         }
         self.run_phase(open, LoadPhase::FindingDuplicates, &tasks, refuse).await?;
 
-        let mut now = snapshot.clone();
+        let (mut now, since) = (snapshot.clone(), Instant::now());
         while !self.is_checkpointed(&now.catalog, id).await? {
-            now = self.later_snapshot("a checkpoint").await?;
+            now = self.later_snapshot("a checkpoint", since).await?;
             self.check_can_commit(open, &now)?;
         }
         Ok(())
@@ -134,8 +137,15 @@ impl TableLoader {
         }))
     }
 
-    async fn later_snapshot(&self, awaited: &'static str) -> Result<Snapshot> {
-        waiting_for(|| awaited.to_owned(), sleep(self.context.settings.scheduler_interval)).await;
+    /// One more step of a wait that has gone on `since` then.
+    async fn later_snapshot(&self, awaited: &'static str, since: Instant) -> Result<Snapshot> {
+        let settings = &self.context.settings;
+        if since.elapsed().saturating_sub(settings.checkpoint_interval) > settings.job_timeout * JOB_TIMEOUTS_PER_WAIT {
+            return Err(Error::retry(format!(
+                "the load has waited too long for {awaited}; nothing was written. Is the object store away?"
+            )));
+        }
+        waiting_for(|| awaited.to_owned(), sleep(settings.scheduler_interval)).await;
         self.context.log.snapshot().await
     }
 }

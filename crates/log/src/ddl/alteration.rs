@@ -13,6 +13,9 @@ use silt_core::{
 use super::marks::{MarksChange, own_column};
 use super::{bad_definition, is_of};
 
+/// A job that sorts a file again copies such a value for each row of a block, and reserves no memory for that.
+const MAX_SORTED_BACKFILL_BYTES: usize = 256;
+
 const MAX_COLUMNS: usize = 1600;
 const MAX_CHECKS: usize = 1600;
 
@@ -201,6 +204,14 @@ pub(super) fn alter_column(
         Alteration::Marks(change) => change.apply(table, schema)?,
         Alteration::SetOrder(columns) => {
             let order_by = if columns.is_empty() { &schema.key } else { columns }.clone();
+            let backfills =
+                order_by.iter().filter_map(|&id| schema.column(id)).map(|column| column.backfill.as_datum());
+            if backfills.map(|value| value.length_bytes()).sum::<usize>() > MAX_SORTED_BACKFILL_BYTES {
+                let message = format!(
+                    "{table}: the defaults that the columns of order_by were added with may have at most {MAX_SORTED_BACKFILL_BYTES} bytes"
+                );
+                return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+            }
             schema.is_reordered |= order_by != schema.order_by;
             schema.order_by = order_by;
         }

@@ -115,19 +115,26 @@ impl LoadInput {
 
 impl LoadOptions {
     pub async fn run(self) -> Result<()> {
-        if !self.append {
-            return self.load(LoadInput::of(&self.sources)?, self.create).await;
-        }
-        ensure!(self.sources.iter().all(|source| source.contains("://")), "--append takes only locations in a bucket");
-        let inputs = self.sources.chunks(1).map(LoadInput::of).collect::<Result<Vec<_>>>()?;
-        for (number, (input, source)) in inputs.into_iter().zip(&self.sources).enumerate() {
-            println!("{source}");
-            self.load(input, self.create && number == 0).await?;
+        let inputs = if self.append {
+            ensure!(
+                self.sources.iter().all(|source| source.contains("://")),
+                "--append takes only locations in a bucket"
+            );
+            self.sources.chunks(1).map(LoadInput::of).collect::<Result<Vec<_>>>()?
+        } else {
+            vec![LoadInput::of(&self.sources)?]
+        };
+        for (number, (input, source)) in inputs.iter().zip(&self.sources).enumerate() {
+            if self.append {
+                println!("{source}");
+            }
+            self.load(input, (self.create && number == 0).then_some(&inputs[..])).await?;
         }
         Ok(())
     }
 
-    async fn load(&self, input: LoadInput, creates: bool) -> Result<()> {
+    /// If it is to make the table, that must hold the values of all of `made_for`.
+    async fn load(&self, input: &LoadInput, made_for: Option<&[LoadInput]>) -> Result<()> {
         let name = input.name();
         let is_prefix = matches!(input, LoadInput::Bucket { .. });
         let format = self.format.or(FileFormat::of_name(&name)).or(is_prefix.then_some(FileFormat::Parquet));
@@ -144,10 +151,13 @@ impl LoadOptions {
             }
         }
         let load = SettledLoad { command: self, client: &client, format, charset, source };
-        let creation = if creates { Some(load.creation(&input).await?) } else { None };
+        let creation = match made_for {
+            Some(inputs) => Some(load.creation(inputs).await?),
+            None => None,
+        };
         let began = Instant::now();
         let loading = async {
-            match &input {
+            match input {
                 LoadInput::Bucket { location, is_folder } => load.load_bucket(location, *is_folder, creation).await,
                 LoadInput::Files(files) => load.load_files(files, creation).await,
             }
@@ -159,8 +169,11 @@ impl LoadOptions {
 }
 
 impl SettledLoad<'_> {
-    async fn columns_for(&self, input: &LoadInput) -> Result<Vec<GuessedColumn>> {
-        let (files, LoadOptions { key, reading, .. }) = (input.files().await?, self.command);
+    async fn columns_for(&self, inputs: &[LoadInput]) -> Result<Vec<GuessedColumn>> {
+        let (mut files, LoadOptions { key, reading, .. }) = (Vec::new(), self.command);
+        for input in inputs {
+            files.extend(input.files().await?);
+        }
         if self.format == FileFormat::Parquet {
             return Ok(guess_parquet(&files, (key, !reading.round_keys), reading.date_order, max_memory_bytes()).await?);
         }
@@ -175,9 +188,9 @@ impl SettledLoad<'_> {
     }
 
     /// The statement that makes the table. It is printed, so that the user can see what was guessed.
-    async fn creation(&self, input: &LoadInput) -> Result<String> {
+    async fn creation(&self, inputs: &[LoadInput]) -> Result<String> {
         let LoadOptions { table, key, order_by, .. } = self.command;
-        let columns = self.columns_for(input).await?;
+        let columns = self.columns_for(inputs).await?;
         let mut items =
             Vec::from_iter(columns.iter().map(|column| format!("{} {}", quoted(&column.name, '"'), column.ty)));
         items.extend((!key.is_empty()).then(|| format!("PRIMARY KEY {}", column_list(key))));
