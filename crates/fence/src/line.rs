@@ -24,7 +24,8 @@
 //! then be putting them in a copy. So those are not held against any store, until all have vouched for them, or a checkpoint has.
 //!
 //! A put may reach another store than the look before it did. So a mark counts only [beside the record before it](Listing::proven_place),
-//! and a node takes a [`LineTurn`] for each look and its put, so that no two records can stray together.
+//! and a node takes a [`LineTurn`] for each look and its put, so that no two records can stray together. They may still stray one after
+//! the other, if the first is put again in the original meanwhile. So each also [names the very record](ChainLink) that it follows.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -71,13 +72,29 @@ pub(crate) struct MarkInBucket {
     /// The history that was kept then.
     #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
     history: Option<BTreeSet<u64>>,
+    #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
+    chain: Option<ChainLink>,
+}
+
+/// Tells a record from any other that has been put under the same name, in another store.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ChainLink {
+    nonce: u64,
+    /// That of the head which its author had just seen.
+    follows: Option<u64>,
 }
 
 impl MarkInBucket {
-    pub async fn put(store: &Store, name: ObjectName, mark: LineMark, spared: Spared) -> Result<()> {
+    pub async fn put(
+        store: &Store,
+        name: ObjectName,
+        mark: LineMark,
+        spared: Spared,
+        chain: Option<ChainLink>,
+    ) -> Result<()> {
         let Spared { checkpoint, history } = spared;
         let LineMark { number, lsn, token } = mark;
-        let stored = Self { number, lsn, token, address: store.address().into(), checkpoint, history };
+        let stored = Self { number, lsn, token, address: store.address().into(), checkpoint, history, chain };
         store.put_if_absent(&name, MARK.encode(&stored).into()).await.map(drop)
     }
 
@@ -85,6 +102,13 @@ impl MarkInBucket {
     pub async fn get(store: &Store, epoch: Epoch, place: LinePlace) -> Result<Option<Self>> {
         let bytes = store.get_if_present(&ObjectName::in_line(epoch, place)).await?;
         MARK.decode_unless_damaged(&bytes.ok_or_else(|| Error::retry("the line has moved on"))?)
+    }
+
+    /// Nothing if it is damaged or gone, or from before data version 18.
+    async fn chain_at(store: &Store, epoch: Epoch, place: Option<LinePlace>) -> Result<Option<ChainLink>> {
+        let Some(place) = place else { return Ok(None) };
+        let Some(bytes) = store.get_if_present(&ObjectName::in_line(epoch, place)).await? else { return Ok(None) };
+        Ok(MARK.decode_unless_damaged::<Self>(&bytes)?.and_then(|record| record.chain))
     }
 
     pub fn mark(&self) -> LineMark {
@@ -105,6 +129,8 @@ pub(crate) struct Line {
     listing: Listing,
     /// What the last record holds, unless it is damaged.
     head: Option<MarkInBucket>,
+    /// Whether the last two records that are linked by their names were never in one store with each other, until both strayed here.
+    has_false_link: bool,
 }
 
 impl Line {
@@ -114,8 +140,19 @@ impl Line {
         let has_successor = listing.records.is_empty() && store.first_missing(&successor).await?.is_none();
         judge(Sightings::Succession { head: listing.head(), has_successor })?;
         let epoch = catalog.epoch;
-        let Some(&place) = listing.records.last() else { return Ok(Self { epoch, listing, head: None }) };
-        Ok(Self { epoch, listing, head: MarkInBucket::get(store, epoch, place).await? })
+        let Some(&place) = listing.records.last() else {
+            return Ok(Self { epoch, listing, head: None, has_false_link: false });
+        };
+        let (earlier, later) = listing.last_link().unzip();
+        let (head, of_earlier, of_later) = futures::try_join!(
+            MarkInBucket::get(store, epoch, place),
+            MarkInBucket::chain_at(store, epoch, earlier),
+            MarkInBucket::chain_at(store, epoch, later.filter(|&later| later != place)),
+        )?;
+        let of_later = if later == Some(place) { head.as_ref().and_then(|head| head.chain) } else { of_later };
+        let followed = of_later.and_then(|chain| chain.follows);
+        let has_false_link = of_earlier.zip(followed).is_some_and(|(earlier, followed)| earlier.nonce != followed);
+        Ok(Self { epoch, listing, head, has_false_link })
     }
 
     /// Reads the line, if this is the store of the cluster whose catalog is given. That catalog may be stale.
@@ -131,7 +168,11 @@ impl Line {
             Self::check_not_new(store, catalog).await?;
         }
         let line = line?;
-        judge(age(&line.listing, catalog)).map(|_| line)
+        judge(age(&line.listing, catalog))?;
+        if line.has_false_link {
+            check_ageless(store, catalog).await?;
+        }
+        Ok(line)
     }
 
     /// Any number of puts may have been under way when the store restarted without its disk.
@@ -154,12 +195,9 @@ impl Line {
         if !listing.shows_age() {
             let founded = silt_log::epoch_of(store, catalog.restores()).await?;
             judge(Sightings::Identity { founded, ours: catalog.epoch, records }).map_err(|_| Doubt::Emptied)?;
-            // Its line cannot tell how old it is. A copy that was made beside the cluster may have no marks, since each is soon
-            // deleted. So may one that a deletion has strayed into.
-            if must_be_whole(store, &catalog).await? {
-                let in_doubt = |lack| Doubt::IncompleteCopy { address: UNKNOWN_ORIGINAL.into(), lack };
-                check_whole(store, &catalog, true).await.map_err(in_doubt)?;
-            }
+            // A copy that was made beside the cluster may have no marks, since each is soon deleted. So may one that a deletion has
+            // strayed into.
+            check_ageless(store, &catalog).await?;
         }
         match judge(age(&listing, &catalog)) {
             Err(FenceError::WrongStore(mismatch)) => Err(Doubt::Changed(mismatch).into()),
@@ -236,6 +274,8 @@ impl Line {
             // To put the mark in an old copy would make it pass for the store.
             if !line.listing.shows_age() || line.proven_mark() + 1 < ours.number {
                 Self::check_present(fence).await?;
+            } else if line.has_false_link {
+                check_ageless(store, &log.latest().catalog).await?;
             }
             if line.place().0 == ours.number {
                 // Marks that had no witness have gone elsewhere. Once this one has a witness, it alone must speak for the store.
@@ -262,9 +302,21 @@ impl Line {
             }
             let spared = Spared::by(&log.snapshot().await?.catalog);
             // Winning proves nothing, since the name may be free because it has been collected. The next round decides.
-            MarkInBucket::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours, spared).await?;
+            MarkInBucket::put(
+                store,
+                ObjectName::in_line(line.epoch, (ours.number, 0)),
+                ours,
+                spared,
+                line.next_link(fence),
+            )
+            .await?;
         }
         Err(Error::retry("the bucket does not list the log's last mark").into())
+    }
+
+    fn next_link(&self, fence: &Fence) -> Option<ChainLink> {
+        let follows = self.head.as_ref().and_then(|head| head.chain).map(|chain| chain.nonce);
+        Some(ChainLink { nonce: fence.host.random.next_u64(), follows })
     }
 
     async fn put_again(&self, fence: &Fence, head: LineMark) -> Result<LinePlace> {
@@ -273,7 +325,8 @@ impl Line {
             None => Spared::by(&fence.log.snapshot().await?.catalog),
         };
         let renewal = (head.number, self.place().1 + 1);
-        MarkInBucket::put(&fence.store, ObjectName::in_line(self.epoch, renewal), head, spared).await?;
+        MarkInBucket::put(&fence.store, ObjectName::in_line(self.epoch, renewal), head, spared, self.next_link(fence))
+            .await?;
         Ok(renewal)
     }
 
@@ -332,6 +385,15 @@ pub async fn spared_now(store: &Store, catalog: &Catalog) -> Result<Spared> {
             mark => return Ok(mark?.map(|mark| mark.spared()).unwrap_or_default()),
         }
     }
+}
+
+/// A store whose line cannot tell how old it is must have all that the log refers to.
+async fn check_ageless(store: &Store, catalog: &Catalog) -> FenceResult<()> {
+    if must_be_whole(store, catalog).await? {
+        let in_doubt = |lack| Doubt::IncompleteCopy { address: UNKNOWN_ORIGINAL.into(), lack };
+        check_whole(store, catalog, true).await.map_err(in_doubt)?;
+    }
+    Ok(())
 }
 
 /// Lists until the line looks sound, and otherwise puts together all that a few listings have shown.

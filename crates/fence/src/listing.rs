@@ -50,7 +50,7 @@ impl Listing {
         self.last_link().is_some()
     }
 
-    fn last_link(&self) -> Option<(LinePlace, LinePlace)> {
+    pub fn last_link(&self) -> Option<(LinePlace, LinePlace)> {
         self.records.windows(2).map(|pair| (pair[0], pair[1])).rfind(|&(earlier, later)| is_linked(earlier, later))
     }
 }

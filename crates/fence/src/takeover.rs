@@ -93,7 +93,7 @@ impl AbandonedLine {
         let lsn = end.mark.unwrap_or_default().lsn;
         let put = |number| {
             let (name, mark) = (ObjectName::in_line(*epoch, (number, 0)), LineMark { number, lsn, token });
-            MarkInBucket::put(store, name, mark, end.spared.clone())
+            MarkInBucket::put(store, name, mark, end.spared.clone(), None)
         };
         let read_end = async || LineEnd::read(store, *epoch, &records(store, *epoch, end.place).await?).await;
         let number = end.place.0 + 1;
@@ -130,7 +130,7 @@ mod tests {
 
     async fn mark(store: &Store, place @ (number, _): LinePlace) {
         let mark = LineMark { number, lsn: Lsn(10 * number + 1), token: 0 };
-        MarkInBucket::put(store, ObjectName::in_line(EPOCH, place), mark, spared(number)).await.unwrap();
+        MarkInBucket::put(store, ObjectName::in_line(EPOCH, place), mark, spared(number), None).await.unwrap();
     }
 
     async fn line() -> Store {
