@@ -7,8 +7,9 @@ import tempfile
 import threading
 from pathlib import Path
 
-import disks
 import pyarrow.parquet as pq
+
+import disks
 from damaged_new_objects import flip_a_bit
 from damaged_tables import QUICK_COLLECTION, check_like_twin, checkpoint, cluster_with, create_both, damage, to_both, upsert
 from harness import SILT, Cluster, case, happens, outcome, until

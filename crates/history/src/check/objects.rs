@@ -17,17 +17,17 @@ use crate::ObjectTransfer;
 pub(crate) struct ObjectCheck<'a> {
     pub(super) store: &'a Store,
     pub(super) transfer: &'a ObjectTransfer,
-    verdicts: Mutex<BTreeMap<ObjectName, Verdict>>,
+    verdicts: Mutex<BTreeMap<ObjectName, ObjectRecord>>,
 }
 
 #[derive(Default)]
-struct Verdict {
+struct ObjectRecord {
     /// Where each part begins that has been found sound.
     sound_parts: BTreeSet<u64>,
     damage: Option<String>,
 }
 
-impl Verdict {
+impl ObjectRecord {
     fn passes(&self, expected: &Expected) -> bool {
         expected.part_starts().iter().all(|start| self.sound_parts.contains(start))
     }
