@@ -1,6 +1,7 @@
 """Appends from several locations make a table that holds them all, and an append never waits for ever."""
 
 import disks
+from damaged_history import tool
 from harness import Cluster, case, outcome
 from operator_cases import SMALL, run
 
@@ -16,6 +17,20 @@ def a_table_that_an_append_makes_holds_the_values_of_every_location():
         cluster.silt("load", "t", "s3://silt/in/1/", "s3://silt/in/2/", "--append", "--create", "--key=id", "--format=csv")
         got = outcome(cluster.connect(), "SELECT price::text, at::text FROM t WHERE id = 2")
         assert got == [("19.49", "2026-01-02 17:30:00")], f"the second location was loaded as {got}"
+
+
+@case
+def an_append_drops_no_partition_in_silence():
+    """TO-1"""
+    with disks.Store() as store, Cluster(*OPTIONS, "--set", "fold.checkpoint_interval=2s") as cluster:
+        (db := cluster.connect()).execute("CREATE TABLE t (id INT PRIMARY KEY)")
+        for day in 1, 2:
+            store.s3.put_object(Bucket="silt", Key=f"in/day={day}/a.csv", Body=f"id\n{day}\n")
+        line = "load", "--dir", cluster.dir, "t", "s3://silt/in/day=1/", "s3://silt/in/day=2", "--append", "--format=csv"
+        code, said = tool(*line)
+        assert code == 1 and 'no column "day"' in said and outcome(db, "TABLE t") == [], f"the table lacks day, and the load says: {said}"
+        code, said = tool(*line, "--columns=id")
+        assert outcome(db, "SELECT id FROM t ORDER BY id") == [(1,), (2,)], f"with its columns listed, the load says: {said}"
 
 
 @case

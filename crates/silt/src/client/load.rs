@@ -16,7 +16,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::connection::{ConnectionOptions, explain};
 use super::reading::{FileFormat, ReadingOptions};
-use super::upload::Upload;
+use super::upload::{Upload, target_named};
 use super::{column_list, max_memory_bytes, new_table, quoted, quoted_names};
 use crate::progress::ProgressBar;
 
@@ -237,7 +237,19 @@ impl SettledLoad<'_> {
         rows
     }
 
+    /// The cluster sees one location at a time, so it cannot tell that they differ in a partition which the table lacks.
+    async fn check_partitions(&self) -> Result<()> {
+        let LoadOptions { table, columns, sources, .. } = self.command;
+        if sources.len() > 1 {
+            let as_path =
+                |url: &String| if FileFormat::of_name(url).is_some() { url.clone() } else { format!("{url}/") };
+            target_named(self.client, table, columns).await?.check_paths(sources.iter().map(as_path))?;
+        }
+        Ok(())
+    }
+
     async fn copy_from_bucket(&self, location: &BucketLocation, is_folder: bool) -> Result<u64> {
+        self.check_partitions().await?;
         let slash = if is_folder && !location.path().is_empty() { "/" } else { "" };
         let url = quoted(&format!("{location}{slash}"), '\'');
         let LoadOptions { table, columns, reading, .. } = self.command;

@@ -33,6 +33,22 @@ pub struct Upload<'a> {
     pub reading: &'a ReadingOptions,
 }
 
+/// None of its columns is said to be exact.
+pub async fn target_named(client: &Client, table: &str, listed: &[String]) -> Result<Target> {
+    let query = client.prepare(&format!("SELECT * FROM {table}")).await.map_err(explain)?;
+    let described = |column: &tokio_postgres::Column| TargetColumn {
+        name: column.name().to_owned(),
+        ty: PgType::from_oid(column.type_().oid()).unwrap_or(PgType::TEXT).stored(),
+        is_exact: false,
+    };
+    Ok(Target {
+        table: table.to_owned(),
+        columns: query.columns().iter().map(described).collect(),
+        pseudo_column: Some(TargetColumn { name: DELETED.into(), ty: ColumnType::Boolean, is_exact: false }),
+        listed: listed.to_vec(),
+    })
+}
+
 impl Upload<'_> {
     /// Returns how many rows the files had. The caller begins and ends the transaction.
     pub async fn send(&self, files: &[InputFile], bar: &mut ProgressBar) -> Result<u64> {
@@ -57,20 +73,12 @@ impl Upload<'_> {
     }
 
     async fn target(&self) -> Result<Target> {
-        let table = self.client.prepare(&format!("SELECT * FROM {}", self.table)).await.map_err(explain)?;
-        let is_needed = self.format == FileFormat::Parquet && !self.reading.round_keys;
-        let exact = if is_needed { self.key_and_version().await? } else { Vec::new() };
-        let described = |column: &tokio_postgres::Column| TargetColumn {
-            name: column.name().to_owned(),
-            ty: PgType::from_oid(column.type_().oid()).unwrap_or(PgType::TEXT).stored(),
-            is_exact: exact.iter().any(|name| name == column.name()),
-        };
-        Ok(Target {
-            table: self.table.to_owned(),
-            columns: table.columns().iter().map(described).collect(),
-            pseudo_column: Some(TargetColumn { name: DELETED.into(), ty: ColumnType::Boolean, is_exact: false }),
-            listed: self.listed.to_vec(),
-        })
+        let mut target = target_named(self.client, self.table, self.listed).await?;
+        if self.format == FileFormat::Parquet && !self.reading.round_keys {
+            let exact = self.key_and_version().await?;
+            target.columns.iter_mut().for_each(|column| column.is_exact = exact.contains(&column.name));
+        }
+        Ok(target)
     }
 
     /// Only this side sees the nanoseconds of Parquet, so it must know where they matter.
