@@ -12,6 +12,7 @@
 //! them. With `SILT_LOADS=1`, each also runs [bulk loads](loads), which also append with `SILT_APPENDS=1`.
 //! `SILT_ROLLUPS=1` adds readers of [`rollups`] to the SQL clients.
 //! With `SILT_HISTORY=1`, each query node uses the [`history`]. With `SILT_SUMMARIES=1`, the SQL clients read [`summaries`].
+//! With `SILT_VERSIONS=1`, they write [`versions`].
 //!
 //! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
 //!
@@ -30,6 +31,7 @@ mod rollups;
 mod seeds;
 mod sql;
 mod summaries;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -125,6 +127,17 @@ fn sql_clients_are_told_the_truth_and_never_hang() {
 }
 
 #[test]
+fn open_writes_know_of_deleted_keys_while_tablets_split_and_move() {
+    let total = total_of(seeds("0..40"), ClientMix::WithVersions);
+    if total["seeds"] >= 40 {
+        assert!(total["SQL commits"] > total["seeds"]);
+        assert!(
+            ["splits under open writes", "moves under open writes"].into_iter().all(|what| total.contains_key(what))
+        );
+    }
+}
+
+#[test]
 fn bulk_loads_appear_whole_or_not_at_all() {
     let total = total_of(seeds("0..80"), ClientMix::WithLoads);
     if total["seeds"] >= 80 {
@@ -211,7 +224,8 @@ fn tally_in(output: &str) -> impl Iterator<Item = (&str, u64)> {
 async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep) -> Counts {
     let has_rollups = mix == ClientMix::WithRollups;
     let has_summaries = mix == ClientMix::WithSummaries;
-    let has_sql = has_rollups || has_summaries || mix == ClientMix::WithSql;
+    let has_versions = mix == ClientMix::WithVersions;
+    let has_sql = has_rollups || has_summaries || has_versions || mix == ClientMix::WithSql;
     let has_appends = mix == ClientMix::WithAppends;
     let has_loads = has_appends || mix == ClientMix::WithLoads;
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
@@ -231,12 +245,19 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     if seed >= FIRST_SEED_OF_FILTERED_FEEDS {
         settings.log.min_filtered_feed_nodes = 0;
     }
+    if has_versions {
+        // The table has had deletes by the time that it splits.
+        (settings.fold.split_rows, settings.fold.max_tablets) = (4, 16);
+    }
     let is_history_brief = settings.retention < Duration::from_secs(10);
     let is_budget_small = settings.delta.budget_bytes.min(settings.log.budget_bytes) < 1 << 20;
     settings.tap = Some(Arc::new(move |after, feed| listener.lock().overhear(after, feed)));
     let mut cluster = Cluster::on(Machines::new(seed, settings, Some(lockstep))).await;
-    for (name, is_versioned) in
-        [("receipts", false)].into_iter().chain(TABLES).chain(has_sql.then_some((sql::ACCOUNTS, false)))
+    for (name, is_versioned) in [("receipts", false)]
+        .into_iter()
+        .chain(TABLES)
+        .chain(has_sql.then_some((sql::ACCOUNTS, false)))
+        .chain(has_versions.then_some((versions::LEDGER, true)))
     {
         Table::create(&cluster, name, is_versioned).await;
     }
@@ -253,6 +274,7 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
         has_sql,
         has_rollups,
         has_summaries,
+        has_versions,
         has_loads,
         has_appends,
         has_history,

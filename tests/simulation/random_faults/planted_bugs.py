@@ -262,6 +262,14 @@ SUMMARY_BUGS = {
         "(false && !surplus.is_empty())",
     ),
 }
+VERSION_BUGS = {
+    # A tablet that splits or moves forgets which keys were deleted (CO-1).
+    "ended-tablet-forgets-markers": (
+        "delta/src/tablet/read.rs",
+        "snapshot.marker_version(key.bytes).or(probe.version)",
+        "snapshot.marker_version(key.bytes).or(probe.version).filter(|_| self.life.is_alive())",
+    ),
+}
 TESTS = {
     "every_promise_is_kept": BUGS,
     "sql_clients": SQL_BUGS,
@@ -269,8 +277,9 @@ TESTS = {
     "rollups_equal": ROLLUP_BUGS,
     "snapshots_and_their": HISTORY_BUGS,
     "summaries_equal": SUMMARY_BUGS,
+    "open_writes_know": VERSION_BUGS,
 }
-ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS | ROLLUP_BUGS | HISTORY_BUGS | SUMMARY_BUGS
+ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS | ROLLUP_BUGS | HISTORY_BUGS | SUMMARY_BUGS | VERSION_BUGS
 
 
 def verdict(test):

@@ -48,11 +48,20 @@ pub enum ClientMix {
     WithAppends,
     /// It has the SQL clients too.
     WithSummaries,
+    /// It has the SQL clients too.
+    WithVersions,
 }
 
 impl ClientMix {
-    const OPTIONAL: [Self; 6] =
-        [Self::WithSql, Self::WithLoads, Self::WithRollups, Self::WithHistory, Self::WithAppends, Self::WithSummaries];
+    const OPTIONAL: [Self; 7] = [
+        Self::WithSql,
+        Self::WithLoads,
+        Self::WithRollups,
+        Self::WithHistory,
+        Self::WithAppends,
+        Self::WithSummaries,
+        Self::WithVersions,
+    ];
 
     /// The environment variable that chooses it, when it is set to 1.
     pub fn variable(self) -> Option<&'static str> {
@@ -64,6 +73,7 @@ impl ClientMix {
             Self::WithHistory => Some("SILT_HISTORY"),
             Self::WithAppends => Some("SILT_APPENDS"),
             Self::WithSummaries => Some("SILT_SUMMARIES"),
+            Self::WithVersions => Some("SILT_VERSIONS"),
         }
     }
 

@@ -127,7 +127,7 @@ pub fn client_name(node: &str, index: usize) -> String {
 pub(super) struct Client {
     name: String,
     index: usize,
-    workload: Workload,
+    pub workload: Workload,
     pub engine: Engine,
     pub transactions: TransactionManager,
     pub sql_writer: SqlWriter,
@@ -148,6 +148,7 @@ impl Client {
             let since = self.oracle().known.lsn;
             let outcome = match self.random.random_range(0..10) {
                 _ if self.index >= CLIENTS.end => self.view().await,
+                _ if self.workload.has_versions => self.write_versions(self.index >= WRITERS).await,
                 _ if self.index >= WRITERS && self.workload.has_summaries => self.summarise().await,
                 _ if self.index >= WRITERS => self.read().await,
                 0..3 => self.count().await,
@@ -208,6 +209,10 @@ impl Client {
             intent.source = Some(SourcePosition { name: self.name.clone(), sequence, previous: None });
             transaction.set_source(intent.source.clone().unwrap());
         }
+        self.commit_with_a_receipt(transaction, intent).await
+    }
+
+    pub async fn commit_with_a_receipt(&mut self, transaction: Transaction, mut intent: Intent) -> Result<()> {
         let (number, key) = (self.oracle().next_number(), 10 + self.index as i64);
         intent.writes.push(("receipts".into(), vec![Write::Upsert(row(key, number as i64))]));
         self.oracle().intend(intent);
@@ -400,7 +405,7 @@ impl Client {
 }
 
 /// A row whose other columns both hold `number`, as an integer and as text.
-fn row(key: i64, number: i64) -> Row {
+pub fn row(key: i64, number: i64) -> Row {
     Row::from([(K, Value::Int(key)), (A, Value::Int(number)), (B, Value::Bytes(number.to_string().into()))])
 }
 
