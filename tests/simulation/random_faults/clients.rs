@@ -41,7 +41,7 @@ pub struct Workload {
     pub has_rollups: bool,
     /// Whether the SQL clients that read ask for [summaries](super::summaries).
     pub has_summaries: bool,
-    /// Whether the SQL clients only write [versions](super::versions).
+    /// Whether the SQL clients write [versions](super::versions).
     pub has_versions: bool,
     /// Whether each query node also runs bulk loads.
     pub has_loads: bool,

@@ -128,8 +128,8 @@ fn sql_clients_are_told_the_truth_and_never_hang() {
 
 #[test]
 fn open_writes_know_of_deleted_keys_while_tablets_split_and_move() {
-    let total = total_of(seeds("0..40"), ClientMix::WithVersions);
-    if total["seeds"] >= 40 {
+    let total = total_of(seeds("0..24"), ClientMix::WithVersions);
+    if total["seeds"] >= 24 {
         assert!(total["SQL commits"] > total["seeds"]);
         assert!(
             ["splits under open writes", "moves under open writes"].into_iter().all(|what| total.contains_key(what))

@@ -148,7 +148,9 @@ impl Client {
             let since = self.oracle().known.lsn;
             let outcome = match self.random.random_range(0..10) {
                 _ if self.index >= CLIENTS.end => self.view().await,
-                _ if self.workload.has_versions => self.write_versions(self.index >= WRITERS).await,
+                // An open write may meet a conflict every time, so reads show that its client does not hang.
+                3.. if self.workload.has_versions => self.write_versions(self.index >= WRITERS).await,
+                _ if self.workload.has_versions => self.read().await,
                 _ if self.index >= WRITERS && self.workload.has_summaries => self.summarise().await,
                 _ if self.index >= WRITERS => self.read().await,
                 0..3 => self.count().await,
