@@ -33,6 +33,11 @@ The keys of folded chunks are dropped before the horizon, because a look-up can 
 Readers now reach a tablet's parts through `TabletSnapshot`, which only the check of the LSN makes. The alternative is `Forgotten`. It becomes an ordinary error to retry at the node's edge. A kind of error of its own was considered, but no caller
 would act on it: another replica or a rehydration may still know, so the client must ask again in either case.
 
+## The simulation
+
+Its new clients keep a repeatable write open for seconds, and then insert keys at old versions. The first check was that a counted insert takes effect at its commit. That missed the planted bug in twelve seeds, probably because other clients
+write the same keys, so that few such transactions commit. Each count is now also held to the model at its snapshot. The clients were at first reported to hang, since a small delta rightly refused every old snapshot. They now read after each refusal.
+
 ## What is left
 
 A marker expires in a compaction after eight days, and that is no write. If it does so between a statement's snapshot and its commit, a row that the statement took for ignored is applied. This was found by reading, and is as old as markers.

@@ -144,18 +144,20 @@ struct Statement {
 
 impl Client {
     async fn run(mut self) {
+        let mut has_failed = false;
         loop {
             let since = self.oracle().known.lsn;
             let outcome = match self.random.random_range(0..10) {
                 _ if self.index >= CLIENTS.end => self.view().await,
-                // An open write may meet a conflict every time, so reads show that its client does not hang.
-                3.. if self.workload.has_versions => self.write_versions(self.index >= WRITERS).await,
-                _ if self.workload.has_versions => self.read().await,
+                // Every open write may rightly be refused, so a read after each refusal shows that the client does not hang.
+                _ if self.workload.has_versions && has_failed => self.read().await,
+                _ if self.workload.has_versions => self.write_versions(self.index >= WRITERS).await,
                 _ if self.index >= WRITERS && self.workload.has_summaries => self.summarise().await,
                 _ if self.index >= WRITERS => self.read().await,
                 0..3 => self.count().await,
                 _ => self.transact().await,
             };
+            has_failed = outcome.is_err();
             match outcome {
                 Ok(()) => *self.oracle().finished.entry(self.name.clone()).or_default() += 1,
                 Err(error) => self.excuse(&error, since).await,
