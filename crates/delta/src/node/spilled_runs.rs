@@ -58,7 +58,7 @@ impl ResidentChunks {
         }
         let file = self.scratch.write(&bytes)?;
         let checksums = bytes.chunks(PAGE_BYTES).map(crc32fast::hash).collect();
-        Ok(Arc::new(SpilledRun { file, checksums, pages: self.pages.clone() }))
+        Ok(Arc::new(SpilledChunkRun { file, checksums, pages: self.pages.clone() }))
     }
 }
 
@@ -83,13 +83,13 @@ impl ChunkMemory for ResidentChunks {
     }
 }
 
-struct SpilledRun {
+struct SpilledChunkRun {
     file: SpillFile,
     checksums: Box<[u32]>,
     pages: Arc<PageCache>,
 }
 
-impl SpilledColumns for SpilledRun {
+impl SpilledColumns for SpilledChunkRun {
     fn read(&self, column: usize) -> Result<Vector> {
         let bytes = PageReader::new(self).bytes_of(column)?;
         Vector::decode(&self.file.read(bytes.start as u64..bytes.end as u64)?)
@@ -103,13 +103,13 @@ impl SpilledColumns for SpilledRun {
 
 /// Reads any bytes of a run's file, and checks them. It opens the file only for a page that is not cached.
 struct PageReader<'a> {
-    run: &'a SpilledRun,
+    run: &'a SpilledChunkRun,
     opened: Option<Arc<dyn DiskFile>>,
     last_page: Option<(usize, Arc<Vec<u8>>)>,
 }
 
 impl<'a> PageReader<'a> {
-    fn new(run: &'a SpilledRun) -> Self {
+    fn new(run: &'a SpilledChunkRun) -> Self {
         Self { run, opened: None, last_page: None }
     }
 
@@ -149,7 +149,7 @@ impl<'a> PageReader<'a> {
     }
 
     fn load(&mut self, number: usize) -> Result<Arc<Vec<u8>>> {
-        let SpilledRun { file, checksums, pages } = self.run;
+        let SpilledChunkRun { file, checksums, pages } = self.run;
         let opened = match &self.opened {
             Some(opened) => opened,
             None => self.opened.insert(file.open()?),

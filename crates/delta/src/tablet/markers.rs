@@ -22,14 +22,14 @@ use super::versioned::VersionedCount;
 use crate::Marker;
 
 pub struct Markers {
-    present: Generation,
+    present: MarkerGeneration,
     /// Oldest first, each with the first LSN that no longer sees it.
-    ended: VecDeque<(Lsn, Generation)>,
+    ended: VecDeque<(Lsn, MarkerGeneration)>,
     /// While a fold is open, the markers that it has not taken, so that its swap need not go through them.
     untaken: Option<MarkerIndex>,
 }
 
-struct Generation {
+struct MarkerGeneration {
     first: u64,
     list: imbl::Vector<Marker>,
     count: VersionedCount,
@@ -54,7 +54,7 @@ impl MarkerIndex {
     }
 }
 
-impl Generation {
+impl MarkerGeneration {
     fn new(first: u64, list: imbl::Vector<Marker>, index: MarkerIndex) -> Self {
         Self { first, count: VersionedCount::new(list.len() as u32), list, index }
     }
@@ -75,7 +75,7 @@ impl Generation {
 
 impl Markers {
     pub fn new(first: u64) -> Self {
-        let present = Generation::new(first, imbl::Vector::new(), MarkerIndex::default());
+        let present = MarkerGeneration::new(first, imbl::Vector::new(), MarkerIndex::default());
         Self { present, ended: VecDeque::new(), untaken: None }
     }
 
@@ -109,7 +109,7 @@ impl Markers {
         self.generation_at(lsn).numbers_at(lsn)
     }
 
-    fn generation_at(&self, lsn: Lsn) -> &Generation {
+    fn generation_at(&self, lsn: Lsn) -> &MarkerGeneration {
         let ended = self.ended.get(self.ended.partition_point(|&(until, _)| until <= lsn));
         ended.map_or(&self.present, |(_, generation)| generation)
     }
@@ -138,7 +138,7 @@ impl Markers {
             (number..).zip(&list).for_each(|(number, marker)| index.note(number, marker));
             index
         });
-        self.begin_generation(lsn, Generation::new(number, list, index));
+        self.begin_generation(lsn, MarkerGeneration::new(number, list, index));
     }
 
     /// Hides them all from `lsn` on.
@@ -147,7 +147,7 @@ impl Markers {
         self.end_fold(lsn, self.numbers().end);
     }
 
-    fn begin_generation(&mut self, lsn: Lsn, next: Generation) {
+    fn begin_generation(&mut self, lsn: Lsn, next: MarkerGeneration) {
         if next.first > self.present.first {
             self.ended.push_back((lsn, std::mem::replace(&mut self.present, next)));
         }
