@@ -23,4 +23,7 @@ A recheck also ran its query for each batch of conflicting rows, which with long
 ## What it costs
 
 Only a subquery that may give other rows is kept, and only in a query that may run again. It is then computed whole and first, on the coordinator, with its rows on disk beyond 16 MiB.
-So an outer condition no longer narrows a view that has a window or a sum of floats, and an error in such a subquery is raised even if no row needs it. This was not timed.
+So an outer condition no longer narrows a view that has a window or a sum of floats. This was not timed.
+
+At first an error in such a subquery was raised even if no row needed its value, as in `coalesce(s, (SELECT v::int … LIMIT 1))`. A comparison of about 190 forms with PostgreSQL showed that.
+The error is now kept in place of the rows, and raised by whoever reads them.

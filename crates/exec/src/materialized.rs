@@ -28,6 +28,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
+use silt_sql::error::to_datafusion;
 use silt_sql::plan_walk::WalkPlan;
 use tokio::sync::mpsc;
 
@@ -54,6 +55,8 @@ pub struct Materialized {
     pub query: LogicalPlan,
     schema: SchemaRef,
     rows: OnceLock<Arc<KeptRows>>,
+    /// What its readers get instead of the rows, if the query has failed for its data.
+    failure: OnceLock<silt_core::Error>,
 }
 
 struct KeptRows {
@@ -69,7 +72,7 @@ impl Materialized {
         // A scalar subquery that has no row gives a null, whatever the plan says of its column.
         let fields = query.schema().fields().iter().map(|field| Field::clone(field).with_nullable(true));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
-        Self { query, schema, rows: OnceLock::new() }
+        Self { query, schema, rows: OnceLock::new(), failure: OnceLock::new() }
     }
 
     /// Those that a plan or its subqueries read. One that is read twice is listed twice.
@@ -90,11 +93,16 @@ impl Materialized {
         self.schema == other.schema
     }
 
-    pub fn has_rows(&self) -> bool {
-        self.rows.get().is_some()
+    pub fn has_run(&self) -> bool {
+        self.rows.get().is_some() || self.failure.get().is_some()
     }
 
-    /// Keeps the query's result. If the query fails, so does the statement, and nothing reads what was kept.
+    /// Leaves an error of its query to whoever reads it. That may be a scalar subquery whose value no row needs.
+    pub fn fail(&self, error: silt_core::Error) {
+        self.failure.get_or_init(|| error);
+    }
+
+    /// Keeps the query's result. If the query fails, nothing reads what was kept.
     pub async fn keep(&self, mut batches: mpsc::Receiver<RecordBatch>, context: &TaskContext) -> Result<()> {
         let memory = MemoryConsumer::new("the rows of a WITH query").register(context.memory_pool());
         let metrics = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
@@ -135,6 +143,9 @@ impl Materialized {
         _: Option<usize>,
     ) -> BoxFuture<'a, Result<Plan>> {
         Box::pin(async move {
+            if let Some(error) = self.failure.get() {
+                return Err(to_datafusion(error.clone()));
+            }
             let rows =
                 self.rows.get().ok_or_else(|| internal_datafusion_err!("a WITH query was read before it had run"))?;
             let properties = PlanProperties::new(

@@ -38,7 +38,7 @@ impl StatementValues {
     /// The rows that an earlier query has computed under this name, or else `planned`, which later ones will then be given.
     pub fn common_table(&self, name: &str, planned: Arc<Materialized>) -> Result<Arc<Materialized>> {
         let mut tables = self.kept.lock();
-        match tables.get(name).filter(|earlier| earlier.has_rows()) {
+        match tables.get(name).filter(|earlier| earlier.has_run()) {
             Some(earlier) if earlier.has_columns_of(&planned) => Ok(Arc::clone(earlier)),
             Some(_) => not_impl_err!("the parts of this statement see other columns in \"{name}\""),
             None => {

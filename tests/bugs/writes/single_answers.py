@@ -68,3 +68,14 @@ def a_key_of_distinct_on_is_the_value_that_is_selected():
             for _ in range(5):
                 rows = outcome(client, f"SELECT DISTINCT ON ({key}) {condition} AS won, k FROM t ORDER BY {key}, k")
                 assert [row[0] for row in rows] == [False, True], f"DISTINCT ON ({key}) gave {rows}"
+
+
+@sharing_case
+def a_kept_subquery_fails_only_if_a_row_needs_it():
+    [client] = sessions(lasting(Cluster), SETUP, count=1)
+    failing = "(SELECT k / (n - 100) FROM t LIMIT 1)"
+    for statement in "UPDATE t SET n = {}", "INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET n = {}":
+        for value, due in (f"coalesce(t.n, {failing})", False), (f"coalesce(nullif(t.n, 100), {failing})", True), (f"(t.k IN {failing})::int", True):
+            seen = outcome(client, statement.format(value))
+            assert (seen == "22012") == due and seen[0] in "2UI", f"{statement.format(value)} gave {seen}"
+    assert outcome(client, COUNTS) == [(100, 2000)], "a statement that failed has written"

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, lit};
 use futures::future::{BoxFuture, FutureExt};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use silt_core::Result;
+use silt_core::{Error, Result};
 use silt_exec::materialized::Materialized;
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::limits::{RAISE_ERROR, more_than_one_row};
@@ -44,15 +44,23 @@ pub(super) fn materialize<'a>(
 ) -> BoxFuture<'a, Result<()>> {
     async move {
         for table in Materialized::read_by(plan).map_err(from_datafusion)? {
-            if !table.has_rows() {
+            if !table.has_run() {
                 let (sender, batches) = mpsc::channel(1);
                 let keep = table.keep(batches, context).map_err(from_datafusion);
-                tokio::try_join!(runner.run_subquery(table.query.clone(), sender), keep)?;
+                match tokio::try_join!(runner.run_subquery(table.query.clone(), sender), keep) {
+                    Err(error) if is_about_data(&error) => table.fail(error),
+                    outcome => _ = outcome?,
+                }
             }
         }
         Ok(())
     }
     .boxed()
+}
+
+/// These classes are for more than one row, and for a bad value.
+fn is_about_data(error: &Error) -> bool {
+    matches!(error.sql_state().0, [b'2', b'1' | b'2', ..])
 }
 
 /// Subqueries are told apart by address: two with the same text may differ, as `(SELECT random())` does.
@@ -110,8 +118,7 @@ struct Independent {
 impl Independent {
     fn replacement(&self, value: Result<ScalarValue>) -> Result<Expr> {
         match value {
-            // These classes are for more than one row, and for a bad value.
-            Err(error) if self.is_guarded && matches!(error.sql_state().0, [b'2', b'1' | b'2', ..]) => {
+            Err(error) if self.is_guarded && is_about_data(&error) => {
                 let (null, code) = (null_of(&self.query.subquery)?, error.sql_state().0.to_vec());
                 Ok(RAISE_ERROR.call(vec![lit(null), lit(code), lit(error.message)]))
             }
