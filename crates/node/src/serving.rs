@@ -20,7 +20,7 @@ use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_host::grpc;
 use silt_host::memory::{Governor, QueryNodeMemory};
 use silt_host::rpc::Routes;
-use silt_log::{LogClient, Maintenance, Report};
+use silt_log::{LogClient, Maintenance, Report, Snapshot};
 use silt_postgres::SessionServices;
 use silt_query::Engine;
 use silt_scan::reader::TableReader;
@@ -163,11 +163,11 @@ impl RunningNode {
             let cache = Some(distribution.cache_report(self.node.settings.cache.memory_bytes));
             Report { oldest_pinned: reader.oldest_pin(), load: waiting.round() as u32, cache, ..Report::new(member()) }
         };
-        let (probe, catalogs, ends) = (member.clone(), log.watch(), log.recent_ends());
+        let (probe, client, ends) = (member.clone(), log.clone(), log.recent_ends());
         self.vitals.follow(move || {
-            let (me, catalog) = (probe(), catalogs.borrow().clone());
+            let (me, Snapshot { lsn, catalog, .. }) = (probe(), client.latest());
             NodeStatus { group: catalog.pool(&me.pool).rosters.duty_of(&me.name), ..catalog.shown_state(&me).into() }
-                .provided(ends.is_in_touch())
+                .provided(ends.is_reached_by(lsn))
         });
         let Settings { postgres, rosters, .. } = self.node.settings.clone();
         if let Some(password) = &self.credentials.first_password {

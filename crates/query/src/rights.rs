@@ -84,6 +84,11 @@ impl Rights {
     /// Whether the role could itself read every row that its query reads through views. If not, `EXPLAIN` must show no values.
     pub fn sees_through_views(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> bool {
         let directly = |read: &RelationRead| RelationRead { through: None, is_named: true, ..read.clone() };
+        self.check(&reads.iter().map(directly).collect(), catalog).is_ok() && !self.is_lent_hidden_rows(reads, catalog)
+    }
+
+    /// Whether a view reads, by another role's rights, a table whose policies bind this one.
+    pub fn is_lent_hidden_rows(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> bool {
         let sees_less = |read: &RelationRead| {
             let is_lent = read.reader(self.role, self.past.as_ref().map_or(catalog, |past| &past.now)) != self.role;
             let present = self.present.as_deref().filter(|_| self.past.is_none());
@@ -93,7 +98,7 @@ impl Rights {
             };
             is_lent && catalog.table_named(&read.name).is_some_and(is_bound)
         };
-        self.check(&reads.iter().map(directly).collect(), catalog).is_ok() && !reads.iter().any(sees_less)
+        reads.iter().any(sees_less)
     }
 
     fn is_bound(&self, read: &RelationRead, table: &Table, catalog: &Catalog) -> bool {

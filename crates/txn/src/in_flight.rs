@@ -18,6 +18,7 @@ pub struct InFlight(Arc<State>);
 struct State {
     is_set: AtomicBool,
     has_taken_effect: AtomicBool,
+    is_numbered: AtomicBool,
     interruption: OnceLock<Error>,
     interrupted: Notify,
 }
@@ -33,12 +34,21 @@ impl InFlight {
         self.0.is_set.store(is_set, Ordering::Release);
     }
 
+    /// The transaction has a position in a source. Only its commit checks that, so nothing may take effect outside it.
+    pub fn note_number(&self) {
+        self.0.is_numbered.store(true, Ordering::Release);
+    }
+
     pub fn may_have_written(&self) -> bool {
         self.is_set() || self.0.has_taken_effect.load(Ordering::Acquire)
     }
 
     /// Runs a step that takes effect by itself, outside the statement's own commit.
     pub async fn take_effect<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {
+        if self.0.is_numbered.load(Ordering::Acquire) {
+            let message = "this statement takes effect by itself, so it cannot have a silt.sequence";
+            return Err(Error::invalid(SqlState::ACTIVE_TRANSACTION, message).with_hint("Send it by itself."));
+        }
         self.set(true);
         let outcome = step.await;
         if outcome.as_ref().err().is_none_or(|error| error.kind == ErrorKind::OutcomeUnknown) {
@@ -48,10 +58,14 @@ impl InFlight {
         outcome
     }
 
-    /// What to report if the statement ends with this error. After such a step, it must not be asked to try again.
+    /// What to report if the statement ends with this error. After such a step, no code may say that nothing was written.
     pub fn truthful(&self, error: Error) -> Error {
-        let is_refusal =
-            matches!(error.kind, ErrorKind::Retry | ErrorKind::OverBudget | ErrorKind::Invalid(SqlState::CANCELLED));
+        let is_refusal = match error.kind {
+            ErrorKind::Invalid(code) => {
+                code == SqlState::CANCELLED || matches!(&code.as_str()[..2], "22" | "23" | "42" | "0A")
+            }
+            kind => matches!(kind, ErrorKind::Retry | ErrorKind::OverBudget),
+        };
         if is_refusal && self.0.has_taken_effect.load(Ordering::Acquire) {
             return Error::outcome_unknown(format!(
                 "the statement had begun to take effect, but then: {}",

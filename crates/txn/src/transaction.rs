@@ -130,6 +130,7 @@ impl Transaction {
     /// Gives the transaction its position in a source's stream. That makes the commit idempotent: if the log has already
     /// committed this position, it acknowledges the transaction and writes nothing. Each role has its own sources.
     pub fn set_source(&mut self, source: SourcePosition) {
+        self.workspace.in_flight.note_number();
         self.source = Some(SourcePosition { name: stored_source_name(self.role(), source.name), ..source });
     }
 

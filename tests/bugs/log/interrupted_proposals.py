@@ -93,3 +93,17 @@ def a_snapshot_that_waits_for_the_store_can_be_given_up():
         answer = outcome(cluster.connect(options="-c statement_timeout=1s"), "CREATE SNAPSHOT nightly")
         cluster.store_faults()
         assert (answer, found := settled(db, SNAPSHOTS)) == ("57014", []), f"it got {answer}, and left {found}"
+
+
+@case
+def a_statement_that_takes_effect_by_itself_cannot_be_numbered():
+    with Cluster(*SMALL) as cluster:
+        db, number = cluster.connect(), "SET LOCAL silt.source = 'job'; SET LOCAL silt.sequence = {}; {}".format
+        db.execute("CREATE SNAPSHOT nightly")
+        db.execute(number(1, "CREATE TABLE t (k INT PRIMARY KEY)"))
+        for sequence in (1, 2, 9):
+            for statement in ("DROP SNAPSHOT nightly", "ALTER SYSTEM SET folding = off"):
+                answer = outcome(db, number(sequence, statement))
+                state = outcome(db, SNAPSHOTS), outcome(db, "SHOW folding")
+                assert state == ([("nightly", None)], [("on",)]), f"{statement} as number {sequence} got {answer}, and left {state}"
+                assert sequence == 1 or answer == "25001", f"{statement} as number {sequence} got {answer}"

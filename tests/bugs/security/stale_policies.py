@@ -38,6 +38,17 @@ def an_undropped_policy_follows_its_subquerys_columns_or_passes_no_row():
 
 
 @case
+def an_undropped_policy_knows_the_columns_of_a_table_that_was_undropped_too():
+    with guarded() as (_, admin, viewer):
+        for changes, due in [(["DROP other", "ADD spare INT"], OWN), (["DROP spare", "DROP team", "ADD team TEXT DEFAULT 'blue'"], [])]:
+            altered = [f"ALTER TABLE members {change}" for change in changes]
+            for statement in ("DROP TABLE notes, members", "UNDROP TABLE members", *altered, "UNDROP TABLE notes"):
+                admin.execute(statement)
+            got = outcome(viewer, "SELECT id FROM notes ORDER BY 1")
+            assert got == due, f"after {changes} and UNDROP, the viewer reads {got}"
+
+
+@case
 def a_clone_of_a_dropped_table_follows_a_rename_in_its_policy():
     with guarded() as (_, admin, viewer):
         for statement in ("CREATE SNAPSHOT s", "ALTER TABLE members RENAME team TO squad", "DROP TABLE notes"):
@@ -80,3 +91,18 @@ def a_plan_through_a_view_shows_no_value_of_a_hidden_row():
         for form in ("EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN (FORMAT JSON)"):
             plan = str(viewer.execute(f"{form} SELECT * FROM standing").fetchall())
             assert "987654321" not in plan, f"{form} has the value of a hidden row: {plan}"
+            assert "rows=3" not in plan, f"{form} counts the hidden rows: {plan}"
+
+
+@case
+def a_plan_of_the_past_shows_no_value_that_a_policy_of_today_reads_through_a_view():
+    with guarded() as (_, admin, viewer):
+        admin.execute("INSERT INTO notes VALUES (987654321, 'blue'); CREATE TABLE tags (id INT PRIMARY KEY); INSERT INTO tags VALUES (1)")
+        admin.execute("CREATE VIEW older WITH (security_barrier) AS SELECT id FROM notes WHERE id < (SELECT max(id) FROM notes)")
+        admin.execute("GRANT SELECT ON tags, older TO viewer")
+        admin.execute("CREATE SNAPSHOT s")
+        admin.execute("ALTER TABLE tags ENABLE ROW LEVEL SECURITY")
+        admin.execute("CREATE POLICY p ON tags FOR SELECT USING (id IN (SELECT id FROM older))")
+        viewer.execute("SET silt.as_of = 's'")
+        plan = str(viewer.execute("EXPLAIN SELECT * FROM tags").fetchall())
+        assert "987654321" not in plan, f"the plan has the value of a hidden row: {plan}"

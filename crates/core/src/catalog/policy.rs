@@ -21,7 +21,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Relation, Table, View};
+use super::{Catalog, Relation, Table, TableLineage, View};
 use crate::access::{Access, RoleId, denied};
 use crate::names::WrittenName;
 use crate::{RelationName, Result, Schema, TableId};
@@ -43,7 +43,7 @@ pub struct RowSecurity {
 /// As much of a relation as decides what the names in a subquery mean.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RelationShape {
-    Table(TableId, Arc<Schema>),
+    Table(TableId, Arc<Schema>, Arc<TableLineage>),
     /// The text of its query.
     View(String),
 }
@@ -184,7 +184,10 @@ impl Catalog {
 
     pub fn shape_of(&self, name: &RelationName) -> Option<RelationShape> {
         Some(match self.names.get(name)? {
-            Relation::Table(id) => RelationShape::Table(*id, self.tables[id].schema.clone()),
+            Relation::Table(id) => {
+                let table = &self.tables[id];
+                RelationShape::Table(*id, table.schema.clone(), table.lineage.clone())
+            }
             Relation::View(view) => RelationShape::View(view.query.clone()),
         })
     }

@@ -35,9 +35,4 @@ impl RecentEnds {
     pub fn is_reached_by(&self, applied: Lsn) -> bool {
         self.ends.lock().iter().any(|&(asked, end)| asked.elapsed() < self.lifetime && end <= applied)
     }
-
-    /// The same for a node that keeps nothing of the log.
-    pub fn is_in_touch(&self) -> bool {
-        self.is_reached_by(Lsn(u64::MAX))
-    }
 }

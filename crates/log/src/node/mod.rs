@@ -184,10 +184,12 @@ impl LogNode {
         *self.0.state.read()
     }
 
-    /// Whether it has what the log had a moment ago.
+    /// Whether it has applied and synced what the log had a moment ago.
     pub fn is_caught_up(&self) -> bool {
         let (Some(ends), Ok(voting)) = (self.0.recent_ends.get(), self.0.voting()) else { return false };
-        ends.is_reached_by(Lsn(voting.applier.last_applied().borrow().index))
+        let [applied, synced] =
+            [voting.applier.last_applied(), voting.peers.wal.synced()].map(|last| last.borrow().index);
+        ends.is_reached_by(Lsn(applied.min(synced)))
     }
 
     /// Whether this node believes that it leads.

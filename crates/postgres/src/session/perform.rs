@@ -150,6 +150,9 @@ impl Session {
                 self.refuse_in_block("ALTER SYSTEM")?;
                 let role = self.confirmed_role().await?;
                 let (in_flight, transactions) = (self.follow(InFlight::default()), &self.server.transactions);
+                if self.source()?.is_some() {
+                    in_flight.note_number();
+                }
                 let changes = [
                     folding.map(|is_on| transactions.set_folding(role, is_on).boxed()),
                     expiry.map(|is_on| transactions.set_expiry(role, is_on).boxed()),

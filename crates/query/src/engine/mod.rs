@@ -240,8 +240,10 @@ impl Engine {
                     if let Some(scope) = &scope {
                         rights.check(&named.reads, &scope.catalog)?;
                         if let WantedResult::Plan(options) = &mut wanted {
-                            options.hides_details = !rights.sees_through_views(&named.reads, &scope.catalog);
-                            options.hides_rows = named.hides_rows;
+                            options.hides_details =
+                                named.hides_details || !rights.sees_through_views(&named.reads, &scope.catalog);
+                            options.hides_rows =
+                                named.hides_rows || rights.is_lent_hidden_rows(&named.reads, &scope.catalog);
                         }
                     }
                     let text = text.filter(|_| matches!(wanted, WantedResult::Rows));

@@ -80,6 +80,8 @@ pub struct Named {
     /// The policies that each read of a table was given, or `None` if its reader is not bound.
     pub(crate) policies: BTreeMap<RelationRead, Option<RolePolicies>>,
     pub(crate) hides_rows: bool,
+    /// Whether it is of the past, and a policy of today reads through a view what its reader may not.
+    pub(crate) hides_details: bool,
     /// Whether it is of the past, and a policy of today reads other tables.
     pub(crate) reads_two_snapshots: bool,
 }

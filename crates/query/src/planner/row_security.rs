@@ -90,7 +90,9 @@ impl Relations<'_> {
         self.numbers.set(relations.numbers.get());
         self.session.was_asked.set(true);
         let reads = relations.named().reads;
-        Rights::today(self.settings).check(&reads, &today.catalog)?;
+        let rights = Rights::today(self.settings);
+        rights.check(&reads, &today.catalog)?;
+        self.named.borrow_mut().hides_details |= !rights.sees_through_views(&reads, &today.catalog);
         self.named.borrow_mut().reads_two_snapshots |= !reads.is_empty();
         Ok(permitted)
     }

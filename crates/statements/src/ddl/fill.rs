@@ -181,7 +181,9 @@ async fn until_filled(
         if let Some(GapState::Failed(why)) =
             chosen.clone().map(|gap| &gap.state).find(|state| matches!(state, GapState::Failed(_)))
         {
-            return Err(Error::invalid(SqlState::DATA_EXCEPTION, format!("{why}; the column is still held")));
+            let why = why.trim_end_matches("; nothing was written");
+            let message = format!("{why}; the column is still held, until another FILL succeeds");
+            return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message));
         }
         let is_fed = catalog.sources.feeding(table.id).is_some();
         let step = match chosen.find(|gap| matches!(gap.state, GapState::Filling(_))) {

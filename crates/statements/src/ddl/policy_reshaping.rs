@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, Policy, PolicyCondition, RelationShape, RowSecurity, Table};
 use silt_core::error::SqlState;
-use silt_core::{Error, RelationName, Result, Schema};
+use silt_core::{Error, RelationName, Result};
 use silt_log::Ddl;
 use silt_log::ddl::PolicyChange;
 use silt_txn::workspace::Workspace;
@@ -67,20 +67,21 @@ fn follow_since(old: PolicyCondition, security: &RowSecurity, catalog: &Catalog)
     let mut changes = Vec::new();
     for (name, old_name) in BTreeMap::from_iter(now.values().zip(then.values())) {
         match (security.written_for.get(old_name)?, catalog.table_named(name)) {
-            (RelationShape::Table(id, schema), Some(table)) if *id == table.id && *schema != table.schema => {
-                changes.push((Table { schema: schema.clone(), ..Table::clone(table) }, table));
-            }
-            // The ids of another copy's columns say nothing.
-            (RelationShape::Table(_, schema), Some(table)) if column_names(schema).eq(column_names(&table.schema)) => {}
             (shape, _) if Some(shape) == catalog.shape_of(name).as_ref() => {}
+            (RelationShape::Table(id, schema, lineage), Some(table)) => {
+                changes.push((
+                    Table { id: *id, schema: schema.clone(), lineage: lineage.clone(), ..Table::clone(table) },
+                    table,
+                ));
+            }
             _ => return None,
         }
     }
     // Each change is judged among the other tables as they were before it.
     let mut before = catalog.clone();
-    before.tables.extend(changes.iter().map(|(old, _)| (old.id, Arc::new(old.clone()))));
+    before.tables.extend(changes.iter().map(|(old, table)| (table.id, Arc::new(old.clone()))));
     for (old, table) in changes {
-        let reshaping = Reshaping::of_table(&old, table);
+        let reshaping = Reshaping::of_past(&old, table);
         match reshaping.effect_on(&condition.query, &before).ok()? {
             Effect::None => {}
             Effect::Rebinds => condition.query = rewritten(&condition.query, &reshaping, &table.name).ok()??,
@@ -89,10 +90,6 @@ fn follow_since(old: PolicyCondition, security: &RowSecurity, catalog: &Catalog)
         before.tables.insert(table.id, table.clone());
     }
     Some(condition)
-}
-
-fn column_names(schema: &Schema) -> impl Iterator<Item = &String> {
-    schema.visible_columns().iter().map(|column| &column.name)
 }
 
 /// `DROP COLUMN … CASCADE`: drops the policies that use the columns which `after` lacks.

@@ -78,7 +78,7 @@ impl Reshaping {
         reshaping
     }
 
-    /// That from a table of today to the one that its name means in the past, which may be another table with any columns.
+    /// That from a table of today to the one that its name means in the past, which may be another table with any columns. It works forwards too.
     pub fn of_past(today: &Table, then: &Table) -> Self {
         let matched = today.columns_in(then);
         // A date and an integer are held alike too, but no `ALTER TABLE` makes one of the other.
