@@ -23,6 +23,10 @@ They cannot be checked out, and the code of the designs that lost then is gone, 
 **Writing**
 - [Read-modify-write is validated by key](guards-by-key.md), and [what a statement does when its guard fails](when-to-hold.md)
 - [What a blind write may promise](what-blind-writes-promise.md): its count, old defaults, reloads, locks, the right to replace, and a staging table's keys
+- [Telling a real write from a row that looks the same](real-writes.md)
+- [One answer from each subquery of a write](one-answer-from-a-subquery.md)
+- [Markers as of a snapshot](markers-as-of-a-snapshot.md)
+- [Reading single rows of spilled chunks](rows-of-spilled-chunks.md)
 - [Enforcing `CHECK`, and refusing foreign keys](check-constraints.md)
 - [Following PostgreSQL](following-postgresql.md): one commit for the copy, and what the stream does not tell
 - [Copies that mend](copies-that-mend.md): hidden tables, what DDL may have done, and where a password is kept
@@ -32,6 +36,7 @@ They cannot be checked out, and the code of the designs that lost then is gone, 
 - [Replacing a shard](replacing-a-shard.md): an alias for its new rows, and who clears up
 - [Proving a mirror of MySQL](proving-a-mysql-mirror.md): a witness with nothing written in the server, and a copy that locks one table at a time
 - [Following MySQL](following-mysql.md): GTIDs in one number, and DDL that is not parsed
+- [What a source holds in its server is a lease](leases-in-the-origin.md)
 - [Following Kafka](following-kafka.md): offsets in the log, and what partitions and repeats do to large values
 - [Ordering Kafka's records](ordering-kafka.md): a merge, marks and recent keys
 - [Held columns](held-columns.md): a mirror from Kafka serves only what a record carried
@@ -115,6 +120,7 @@ They cannot be checked out, and the code of the designs that lost then is gone, 
 - [Tasks that run on one query node](cluster-tasks.md)
 
 **History and backups**
+- [What a mark spares](what-a-mark-spares.md)
 - [History as kept checkpoints](kept-checkpoints.md): snapshots, clones, backups and erasure
 - [Rows that only the log has](rows-that-only-the-log-has.md): dropped tables and lost files, found again by a replay
 - [Sharing a backup](sharing-a-backup.md): two commands, or two clusters, at one place
@@ -134,6 +140,7 @@ They cannot be checked out, and the code of the designs that lost then is gone, 
 - [Formats that cannot change unnoticed](format-versions.md)
 - [Roles, passwords and TLS](security.md)
 - [An independent review of the security page](security-review.md)
+- [What is promised beyond the frozen list](promises-since-the-release.md)
 - [Row-level security](row-level-security.md)
 - [A new sort key, and rows that expire](sort-keys-and-expiry.md)
 - [Stale mirrors, and what a query costs](stale-mirrors.md)

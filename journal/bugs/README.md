@@ -598,6 +598,44 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-762: A picture that a selection holds looks current](a-762-a-held-picture-stays-green.md)
 - [A-763: The editor says "Rolled back" of what took effect](a-763-rolled-back-but-done.md)
 - [A-764: The history misses DDL that `EXECUTE` runs, and lists that of a skipped resend](a-764-ddl-by-execute-and-in-a-resend.md)
+- [AL-1, AL-4: Two more plans show what a policy hides](al-1-a-plan-of-the-past.md)
+- [AL-2: A returning policy knows an undropped table's columns only by name](al-2-a-policy-over-an-undropped-table.md)
+- [AL-3: `silt.nodes` says `up` for a node that is far behind (open)](al-3-sql-shows-a-lagging-node-up.md)
+- [AL-5: A log node with a hung disk, and a query node without the catalog, stay ready](al-5-ready-with-a-hung-disk.md)
+- [AL-6: A numbered `DROP SNAPSHOT` takes effect on a resend](al-6-a-numbered-drop-of-a-snapshot.md)
+- [AL-7: A `FILL` that says that nothing was written leaves its column held](al-7-a-fill-that-fails-has-committed.md)
+- [CI-1: The test of a spread table counts hedges](ci-1-a-test-counts-hedges.md)
+- [CI-2: A cancelled export spoils the next one](ci-2-a-cancelled-exports-claim.md)
+- [CI-3: The scheduler counts a load twice](ci-3-a-load-counted-twice.md)
+- [CI-4: A failed run does not name its tests](ci-4-a-failure-with-no-name.md)
+- [CI-5: The test of many scans has a wrong baseline](ci-5-a-wrong-baseline.md)
+- [CI-6: The test of erasure meets a probe](ci-6-a-probe-in-the-store.md)
+- [CI-7: The test of a revoked role gets the other refusal](ci-7-the-other-refusal.md)
+- [CI-10: An upload that is cancelled as it begins is never aborted](ci-10-an-upload-with-no-id.md)
+- [CN-1: Each source keeps the buffer of its largest row](cn-1-sources-keep-their-largest-buffers.md)
+- [CN-2: Large rows in several sources at once take a node past `--memory`](cn-2-large-rows-of-many-sources.md)
+- [CN-3: A paused node blocks all writers of a MySQL table](cn-3-a-paused-node-blocks-mysqls-writers.md)
+- [CN-4: A paused node keeps its copy's locks and snapshots](cn-4-a-paused-node-keeps-its-snapshots.md)
+- [CN-5: `lag_seconds` is too small after an interrupted copy](cn-5-the-lag-is-too-small-after-a-copy.md)
+- [CN-6: After one row of over 128 MiB, none of the named remedies works](cn-6-no-remedy-for-a-huge-row.md)
+- [CN-7: A source's transaction that outgrows the node's disk is tried for ever](cn-7-a-transaction-outgrows-the-disk.md)
+- [CN-8: A binary log that is purged during a later copy fails the source](cn-8-a-log-purged-during-a-later-copy.md)
+- [CN-9: A source that a full delta holds up does not say so](cn-9-a-held-up-source-says-nothing.md)
+- [CN-10: A shard's `TRUNCATE` and reload is starved by other shards](cn-10-a-starved-reload.md)
+- [CO-1: A tablet that has split or moved forgets its deleted keys](co-1-a-tablet-that-has-ended-forgets-deleted-keys.md)
+- [CO-2: Large resends pass the log's budget, and fill its disks](co-2-resends-fill-the-log.md)
+- [CO-3: A partial update is priced by the row that it read, and not by the one that it merges onto](co-3-partial-updates-of-rows-that-grow.md)
+- [CO-4: A `DROP SNAPSHOT` in doubt removes a later snapshot of that name](co-4-a-late-command.md)
+- [CO-5: A terminated session gets `57P01` for a write that commits](co-5-a-terminated-commit.md)
+- [CO-6: Statements about snapshots take effect after `57014`](co-6-a-snapshot-after-its-timeout.md)
+- [CO-7: A slow lone write fails when others fill the delta](co-7-a-slow-lone-write-in-a-full-delta.md)
+- [DS-1: A large table cannot be undropped, cloned, restored or bulk loaded](ds-1-a-large-table-cannot-be-brought-back.md)
+- [DS-2: Nodes that fall 4,096 edits behind never catch up](ds-2-nodes-never-catch-up.md)
+- [DS-3: One long compaction stops writes to every table](ds-3-one-long-compaction.md)
+- [DS-4: One large transaction stops every other write of over 1 MiB](ds-4-one-large-transaction.md)
+- [DS-5: Expired markers are never removed](ds-5-expired-markers-stay.md)
+- [DS-6: Open `REPEATABLE READ` transactions stop checkpoints](ds-6-open-snapshots-stop-checkpoints.md)
+- [DS-7: `silt check` holds all the keys of a tablet](ds-7-a-check-of-a-large-tablet.md)
 - [Z-6: A reload can change the role](z-6-a-reload-changes-the-role.md)
 - [Y-3: A column that became a text or a float kept its old type](y-3-values-are-changed-to-fit.md)
 - [Y-4: Two MariaDBs with one id are mixed](y-4-two-mariadbs-with-one-id.md)
@@ -661,6 +699,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [K-172: A null in a Parquet list of JSON was lost](k-172-a-null-in-a-list-of-json-is-lost.md)
 - [K-180: A nearer table of the same name hid an outer column from a `WITH` query](k-180-a-nearer-table-took-an-outer-name.md)
 - [K-181: The refusal of `B'1010'` showed the parser's insides](k-181-a-bit-string-showed-the-parser.md)
+- [KN-2: A table that is dropped while damaged is given up, or holds up every checkpoint](kn-2-a-damaged-table-that-is-dropped.md)
+- [KN-4: A dropped table loses its last changes](kn-4-a-dropped-table-loses-its-last-changes.md)
+- [KN-14: Without TLS, whoever answers gets MySQL's password](kn-14-mysqls-password-without-tls.md)
+- [KN-17: An erased row stays in a pack in which another table is damaged](kn-17-an-erased-row-in-a-damaged-pack.md)
+- [KN-23: A change of leader puts off the loss of a delta node](kn-23-an-election-puts-off-a-loss.md)
+- [KN-26: An export whose node dies leaves its objects, and blocks its folder](kn-26-an-export-whose-node-dies.md)
 - [L-2: One commit of many upserts stops the log for a minute](l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](l-4-log-goes-back.md)
@@ -731,10 +775,31 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-199: `DISTINCT ON` a constant key cannot be sorted by it (open)](l-199-distinct-on-a-constant-key.md)
 - [L-200: A view does not restore into PostgreSQL if it spells a computed key in two ways](l-200-a-key-spelled-in-two-ways.md)
 - [L-201: A view does not restore if its subquery repeats an outer computed key](l-201-a-subquery-repeats-a-computed-key.md)
+- [LM-1: Partial updates of spilled rows make a table unreadable](lm-1-partial-updates-of-spilled-rows.md)
+- [LM-2: Remembered replies take all three log nodes past `--memory`](lm-2-remembered-replies.md)
+- [LM-3: One `DROP TABLE` beside views stops the whole cluster](lm-3-a-drop-beside-many-views.md)
+- [LM-4: Look-ups by key in spilled rows take delta nodes past `--memory`](lm-4-look-ups-in-spilled-rows.md)
+- [LM-5: A rollup of a column with a long default exhausts both delta nodes](lm-5-a-rollup-of-a-long-default.md)
+- [LM-6: An open write across `ADD COLUMN … DEFAULT` exhausts its query node](lm-6-a-write-across-a-long-default.md)
+- [LM-7: Tablets within the limit take delta nodes past `--memory`](lm-7-the-most-tablets.md)
+- [LM-8: The catalog that is allowed does not fit log nodes](lm-8-a-million-columns.md)
+- [LM-9: Staged rows that a full disk refuses stay in memory](lm-9-staged-rows-on-a-full-disk.md)
+- [LM-10: A restart of both delta nodes ends a repeatable read](lm-10-a-restart-of-both-replicas-ends-a-repeatable-read.md)
+- [LM-11: Statements within the listed limits are refused](lm-11-unlisted-limits-of-statements.md)
+- [LM-12: Compacting the markers of long keys passes `--memory`](lm-12-markers-of-long-keys.md)
+- [LM-13: One `GRANT` of a role that has thousands of others stops the whole cluster](lm-13-a-grant-of-many-roles.md)
 - [M-1: An hourly rollup puts `date_bin` slots on the wrong local day](m-1-utc-bins-on-local-days.md)
 - [M-2: A threshold that was applied in UTC is trusted in another zone](m-2-a-threshold-of-utc.md)
 - [M-3: A replaced view keeps its old rollup](m-3-arrays-that-print-alike.md)
 - [M-4: A statement waits ten seconds for each of its aggregates](m-4-a-wait-for-each-aggregate.md)
+- [MV-1: A table that is often truncated never finishes a move](mv-1-a-truncated-table-never-moves.md)
+- [MV-2: A bulk load forgets a table's deleted keys if its tablet moves](mv-2-a-bulk-load-forgets-deleted-keys.md)
+- [MV-3: Paused delta nodes end a snapshot, and stop all checkpoints](mv-3-paused-replicas-end-a-snapshot.md)
+- [MV-4: A node that is cut off from the log says for ever that it is ready](mv-4-ready-while-cut-off.md)
+- [MV-5: `RETURNING` leaves out a row that a `TRUNCATE` lets in](mv-5-returning-across-a-truncate.md)
+- [MV-6: `live_rows` is null in a snapshot that can be read](mv-6-live-rows-is-null-in-an-old-snapshot.md)
+- [MV-7: A lone `MERGE` into a versioned table fails once the delta is half full](mv-7-a-saved-pin-has-no-markers.md)
+- [MV-8: A fault of a few seconds ends every snapshot that is older than 5.5 minutes](mv-8-a-short-silence-ends-old-snapshots.md)
 - [N-1: `price % 1` was always 0](n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](n-3-one-uuid-for-a-set.md)
@@ -791,6 +856,24 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [O-142: A cancelled export releases the claim of the next](o-142-a-cancelled-export-releases-another-claim.md)
 - [O-143: A cancelled export leaves its parts if the store refuses puts](o-143-a-cancelled-export-leaves-its-parts.md)
 - [O-141: `silt bench --dir` stopped the cluster that it found, even if it refused to run there](o-141-the-benchmark-stops-a-cluster.md)
+- [OP-2: A restore in place deletes sound history, because another table lacks a file](op-2-a-restore-forgets-sound-history.md)
+- [OP-3: The old cluster deletes a live table's files after a restore in place](op-3-the-old-cluster-deletes-revived-files.md)
+- [OP-4: `silt check` says that nothing is damaged when damage holds checkpoints up](op-4-a-check-passes-by-an-old-checkpoint.md)
+- [OP-5: `silt check` passes over dropped tables and most snapshots](op-5-a-check-passes-over-the-past.md)
+- [OP-6: A backup, a restore and a check fail over a link of 100 Mbit/s](op-6-transfers-fail-on-a-slow-link.md)
+- [OP-7: A backup in a folder that takes five seconds to list cannot be used](op-7-a-slow-folder-cannot-be-listed.md)
+- [OP-8: `silt backup`, `check` and `sql` hang if the first query node is paused](op-8-commands-hang-on-a-paused-node.md)
+- [OP-9: The 1,025th restore of a transaction gets a retryable error for ever](op-9-many-restores-are-refused-for-ever.md)
+- [OP-10: `silt check --from` calls a sound backup damaged](op-10-a-check-calls-a-sound-backup-damaged.md)
+- [OS-1: A worker passes `--memory` threefold to send a joined text](os-1-a-worker-sends-a-joined-text.md)
+- [OS-2: One idle cursor takes every file descriptor of the query nodes](os-2-a-cursor-takes-every-descriptor.md)
+- [OS-3: `count(a ORDER BY b)` leaves out rows whose `b` is null](os-3-a-count-with-an-order.md)
+- [OS-4: A large table cannot be joined to a series of three](os-4-a-large-table-beside-a-series.md)
+- [OS-5: Small sorted arrays neither fit nor spill](os-5-small-sorted-arrays.md)
+- [OS-6: Over 2 GiB of distinct `BYTEA`s panic](os-6-two-gibibytes-of-distinct-bytes.md)
+- [OS-7: An exchange with no room to spill gets `XX000`](os-7-an-exchange-loses-its-error-code.md)
+- [OS-8: Parquet with over 32,768 row groups is called malformed](os-8-many-row-groups.md)
+- [OS-9: `regr_count(DISTINCT a, a)` gets `XX000`](os-9-distinct-pairs-of-one-value.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](q-5-outer-names-captured.md)
@@ -888,6 +971,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [S-162, S-163: Whole fields of a time are integers, which shows in rare quotients and in halves](s-162-fields-are-integers.md)
 - [S-164, S-167, S-169: A string that was appended to a `BYTEA` was stored as other bytes](s-164-appended-bytes.md)
 - [S-170, S-171, S-172: A parameter that is joined to bytes has the wrong type in rare writes](s-170-rare-joins-with-bytes.md)
+- [TC-1: A look-up that peeks copies every waiting change to its keys](tc-1-a-peek-has-no-budget.md)
+- [TC-2: A few look-ups keep a large commit from being applied](tc-2-peeks-keep-a-commit-from-being-applied.md)
+- [TU-1: `EXPLAIN` through a view prints values of rows that a policy hides](tu-1-a-plan-shows-a-hidden-value.md)
+- [TU-3, TU-5: A policy that `UNDROP` or a clone brings back can pass every row](tu-3-a-policy-that-returns-is-stale.md)
+- [TU-4: In the past, a policy passes every row once its subquery's column has been dropped](tu-4-a-policy-of-the-past-loses-a-column.md)
 - [U-1: A load that a swap overtakes is divided between two tables](u-1-a-load-across-a-swap.md)
 - [U-2: A partitioned frame of pandas loses its ids](u-2-a-partitioned-range-index.md)
 - [U-3: Six kinds of keys are changed to fit](u-3-keys-changed-to-fit.md)
@@ -896,6 +984,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [U-6: A failed `--create` leaves its table, and the next `--key` does nothing](u-6-a-table-left-behind.md)
 - [U-7: JSON in UTF-16 is refused from a bucket once it is large](u-7-large-json-in-utf-16.md)
 - [U-8: `-infinity` does not travel between Silt and DuckDB](u-8-minus-infinity.md)
+- [US-1: `MERGE` wrote nulls if a `WHEN` had a top-N subquery](us-1-a-merge-writes-nulls.md)
+- [US-2: `UPDATE … FROM (row_number())` gave a number twice beside another writer](us-2-a-recheck-runs-subqueries-again.md)
+- [US-3: A large `DO UPDATE` or `RETURNING` ran its subquery for each batch](us-3-each-batch-runs-its-subquery.md)
+- [US-4: `IN`, `EXISTS` and `NOT EXISTS` take quadratic time if a key repeats on both sides](us-4-repeated-keys-in-a-semi-join.md)
+- [US-5: `array_agg` in a window gets `53200` on 10,000 short rows](us-5-small-arrays-in-a-window.md)
+- [US-6: `DISTINCT ON` fails if `ORDER BY` has its keys in another order and spelling](us-6-distinct-keys-in-another-order.md)
 - [W-1, L-1: Two copies of a migration empty a table](w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](w-3-error-after-commit.md)
@@ -960,7 +1054,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [W-174: `set_config` takes effect when a named portal is bound](w-174-a-portal-changes-a-setting-at-bind.md)
 - [W-175: A late version failed a `REPEATABLE READ` transaction whose rows nobody had changed](w-175-a-late-version-fails-its-transaction.md)
 - [W-176: `pg_restore --clean` fails over a table with a `version_column`](w-176-a-clean-restore-of-a-versioned-table.md)
-- [W-177: A change that an old delete outranks failed a `REPEATABLE READ` transaction (open)](w-177-an-old-delete-fails-a-transaction.md)
+- [W-177: A change that an old delete outranks failed a `REPEATABLE READ` transaction](w-177-an-old-delete-fails-a-transaction.md)
 - [W-178: A null on the left of `EXCEPT` or `INTERSECT` is a text](w-178-a-null-before-except.md)
 - [W-179: Repeatable upserts of whole rows were added up to one row that is too long](w-179-whole-rows-that-were-added-up.md)
 - [W-180: `SET` takes a placeholder for its value](w-180-set-takes-a-placeholder.md)
@@ -973,6 +1067,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [W-157: A driver gets a `ROW` value as text](w-157-a-row-is-sent-as-text.md)
 - [W-158: No query node started once the file of the first password had been deleted](w-158-a-deleted-password-file.md)
 - [W-159: `silt demo` and `silt bench` overwrote rows of a cluster that they found](w-159-the-demo-overwrites-a-table.md)
+- [WR-1: A lone `REPEATABLE READ` write lost updates](wr-1-a-lone-repeatable-write-loses-updates.md)
+- [WR-2: A lone `DELETE` deleted a row that was inserted after it began](wr-2-a-delete-takes-a-new-row.md)
+- [WR-3: `DO UPDATE … WHERE` did not guard the rows that it skipped](wr-3-an-upsert-does-not-guard-skipped-rows.md)
+- [WR-4: After an `UPDATE`, a block saw half of another transaction](wr-4-a-block-sees-half-a-transaction.md)
+- [WR-5: Two blocks updated one row, and both committed](wr-5-two-updates-of-one-row-both-commit.md)
+- [WR-6: A raced `UPDATE` of long keys takes the log's leader past `--memory`](wr-6-a-raced-update-of-long-keys.md)
+- [WR-7: A lone `UPDATE` that fits got `54000` because of another writer](wr-7-a-raced-update-is-too-large.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](x-3-centroids-abort-node.md)
