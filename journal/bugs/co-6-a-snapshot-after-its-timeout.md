@@ -6,7 +6,7 @@
 
 **Cause.** Only a transaction's commit said that it was in flight. These statements propose by themselves, and were dropped half way. The guard that withdraws a name ran after the error had been sent, and could be too late.
 
-**Fix.** Every step that takes effect outside a commit runs under [`InFlight`](../../crates/txn/src/in_flight.rs), so the session waits for it. A search of all proposers found two more: the commit that begins a `FILL`, and the second setting of `ALTER SYSTEM RESET ALL`.
+**Fix.** Every step that takes effect outside a commit runs under [`EffectInFlight`](../../crates/txn/src/in_flight.rs), so the session waits for it. A search of all proposers found two more: the commit that begins a `FILL`, and the second setting of `ALTER SYSTEM RESET ALL`.
 Once such a step has succeeded, a later cancel or refusal of that statement is reported as `40003`.
 
 `CREATE SNAPSHOT` waits for a checkpoint, which may take minutes, so it must stay cancellable. It is told of the cancel, withdraws its name, and answers only then. If the checkpoint came first, it succeeds. If the bucket then does not name the checkpoint within 3 s, or the log cannot be reached, it gets `40003`.

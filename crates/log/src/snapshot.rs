@@ -52,12 +52,12 @@ impl Snapshot {
     }
 
     /// Moves this snapshot forward. Edits must have been requested at or before this snapshot's LSN.
-    pub(crate) fn advance(&mut self, download: Download) {
+    pub(crate) fn advance(&mut self, download: CatalogDownload) {
         match download {
-            Download::Whole { lsn, catalog, last_writes } if lsn > self.lsn => {
+            CatalogDownload::Whole { lsn, catalog, last_writes } if lsn > self.lsn => {
                 *self = Self::new(lsn, catalog, last_writes.unpack(lsn));
             }
-            Download::Edits(update) if update.lsn > self.lsn => {
+            CatalogDownload::Edits(update) if update.lsn > self.lsn => {
                 for (lsn, edit) in update.edits.iter().filter(|(lsn, _)| *lsn > self.lsn) {
                     Arc::make_mut(&mut self.catalog).apply(*lsn, edit);
                     if let Edit::DropTable { table } = edit {
@@ -90,12 +90,12 @@ pub(crate) struct SnapshotUpdate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum News {
     Update(SnapshotUpdate),
-    /// The log has reached this LSN, and the asker needs a [`Download`] to follow it.
+    /// The log has reached this LSN, and the asker needs a [`CatalogDownload`] to follow it.
     TooMuch(Lsn),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Download {
+pub(crate) enum CatalogDownload {
     Edits(SnapshotUpdate),
     /// For a client that has no catalog, or whose edits the log no longer has.
     Whole {
@@ -105,7 +105,7 @@ pub(crate) enum Download {
     },
 }
 
-impl Download {
+impl CatalogDownload {
     pub fn into_snapshot(self) -> Result<Snapshot> {
         let Self::Whole { lsn, catalog, last_writes } = self else {
             return Err(Error::corrupt("a snapshot has no catalog"));
@@ -137,12 +137,12 @@ impl LastWrites {
     }
 }
 
-/// A compressed [`Download`]. It is cheap to clone.
+/// A compressed [`CatalogDownload`]. It is cheap to clone.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PackedDownload(Bytes);
 
 impl PackedDownload {
-    pub fn pack(download: &Download) -> Self {
+    pub fn pack(download: &CatalogDownload) -> Self {
         Self(Compression::Zstd.compress(&postcard::to_io(download, Vec::new()).expect("writing to memory cannot fail")))
     }
 
@@ -150,7 +150,7 @@ impl PackedDownload {
         self.0.len() as u64
     }
 
-    pub fn unpack(&self) -> Result<Download> {
+    pub fn unpack(&self) -> Result<CatalogDownload> {
         postcard::from_bytes(&decompress(&self.0, plain_size(&self.0)?)?).map_err(Error::corrupt)
     }
 }
@@ -183,12 +183,12 @@ mod tests {
     fn fuzz_packed_snapshot() {
         let catalog = Arc::new(Catalog::new(silt_core::Epoch(7)));
         let last_writes = LastWrites::pack(Default::default(), Lsn(9));
-        let packed = PackedDownload::pack(&Download::Whole { lsn: Lsn(9), catalog, last_writes });
+        let packed = PackedDownload::pack(&CatalogDownload::Whole { lsn: Lsn(9), catalog, last_writes });
         assert_eq!(packed.unpack().unwrap().into_snapshot().unwrap().lsn, Lsn(9));
         let plain = decompress(&packed.0, plain_size(&packed.0).unwrap()).unwrap();
         silt_fuzz::fuzz(&[plain.into(), packed.0.into()], |input| {
-            PackedDownload(Bytes::copy_from_slice(input)).unpack().and_then(Download::into_snapshot).ok();
-            PackedDownload(Compression::Zstd.compress(input)).unpack().and_then(Download::into_snapshot).ok();
+            PackedDownload(Bytes::copy_from_slice(input)).unpack().and_then(CatalogDownload::into_snapshot).ok();
+            PackedDownload(Compression::Zstd.compress(input)).unpack().and_then(CatalogDownload::into_snapshot).ok();
         });
     }
 }

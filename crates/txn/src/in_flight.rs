@@ -12,10 +12,10 @@ use tokio::sync::Notify;
 
 /// Clones share one state.
 #[derive(Clone, Default)]
-pub struct InFlight(Arc<State>);
+pub struct EffectInFlight(Arc<EffectState>);
 
 #[derive(Default)]
-struct State {
+struct EffectState {
     is_set: AtomicBool,
     has_taken_effect: AtomicBool,
     is_numbered: AtomicBool,
@@ -23,7 +23,7 @@ struct State {
     interrupted: Notify,
 }
 
-impl InFlight {
+impl EffectInFlight {
     /// Whether the statement must be left to end by itself.
     pub fn is_set(&self) -> bool {
         self.0.is_set.load(Ordering::Acquire)

@@ -50,7 +50,7 @@ use silt_query::Engine;
 use self::buffer::Budgets;
 pub use self::counters::CurrentValues;
 use self::counters::NodeCounters;
-pub use self::in_flight::InFlight;
+pub use self::in_flight::EffectInFlight;
 pub use self::pipeline::{Arrival, Upcoming};
 use self::resources::Resources;
 pub use self::table_writer::WriteMode;

@@ -14,7 +14,7 @@ use silt_scan::reader::ReadSnapshot;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
 use crate::counters::CurrentValues;
-use crate::in_flight::InFlight;
+use crate::in_flight::EffectInFlight;
 use crate::pipeline::{Arrival, Upcoming};
 use crate::resources::Resources;
 use crate::table_writer::{TableWriter, WriteMode};
@@ -160,7 +160,7 @@ impl Transaction {
     }
 
     /// Whoever may interrupt its commit, or its last statement, must go by this.
-    pub fn in_flight(&self) -> InFlight {
+    pub fn in_flight(&self) -> EffectInFlight {
         self.workspace.in_flight.clone()
     }
 

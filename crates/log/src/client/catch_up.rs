@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::link::{CALL_MARGIN, LeaderLink, RETRY_PAUSE};
 use crate::messages::{DownloadCatalog, SeenEntry, Witnessed};
-use crate::snapshot::Download;
+use crate::snapshot::CatalogDownload;
 
 const MAX_DOWNLOAD_WAIT: Duration = Duration::from_secs(600);
 
@@ -31,7 +31,7 @@ impl Downloader {
         host: &Host,
         address: &str,
         request: &Witnessed<DownloadCatalog>,
-    ) -> Result<(Download, SeenEntry)> {
+    ) -> Result<(CatalogDownload, SeenEntry)> {
         let began = Instant::now();
         let reply = host.rpc.call(address, request, self.wait).await;
         if began.elapsed() >= self.wait {

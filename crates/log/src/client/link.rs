@@ -24,7 +24,7 @@ use crate::messages::{
     AdmissionOptions, ClusterView, GetSnapshot, Leader, Propose, Proposed, SeenEntry, SnapshotPurpose, Witnessed,
 };
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
-use crate::snapshot::{Download, News};
+use crate::snapshot::{CatalogDownload, News};
 use crate::{Accepted, LogSettings, Maintenance, Snapshot, too_busy};
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -94,13 +94,13 @@ impl LeaderLink {
     /// Returns the LSN to catch up with, if the news could not bring it.
     pub fn hear(&self, news: News) -> Option<Lsn> {
         match news {
-            News::Update(update) => self.learn(Download::Edits(update)),
+            News::Update(update) => self.learn(CatalogDownload::Edits(update)),
             News::TooMuch(lsn) => return Some(lsn),
         }
         None
     }
 
-    pub fn learn(&self, download: Download) {
+    pub fn learn(&self, download: CatalogDownload) {
         let mut known = self.known.lock();
         known.advance(download);
         self.catalog.send_if_modified(|catalog| {

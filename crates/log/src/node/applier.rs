@@ -34,7 +34,7 @@ use super::raft::{LogId, RaftEntry, Types, genesis, log_id, snapshot_meta};
 use super::wal::Wal;
 use crate::messages::{Decided, FeedEntries, FeedPage, SeenEntry};
 use crate::proposal::{Command, ProposalHeader, Reply};
-use crate::snapshot::{Download, LastWrites, News, SnapshotUpdate};
+use crate::snapshot::{CatalogDownload, LastWrites, News, SnapshotUpdate};
 use crate::{LogSettings, Maintenance, Op, ReadSet, StateMachine};
 
 pub(super) const IMAGE: Format = Format { name: "the state machine's snapshot", magic: *b"SLDG" };
@@ -195,13 +195,13 @@ impl Applied {
         }
     }
 
-    pub fn download(&self, known: Option<Lsn>) -> Download {
+    pub fn download(&self, known: Option<Lsn>) -> CatalogDownload {
         let state = self.state();
         match known.and_then(|known| Some(self.update(known, self.history.all_edits_after(known)?))) {
-            Some(update) => Download::Edits(update),
+            Some(update) => CatalogDownload::Edits(update),
             None => {
                 let last_writes = LastWrites::pack(state.written_since(Lsn::ZERO), state.lsn());
-                Download::Whole { lsn: state.lsn(), catalog: state.catalog().clone(), last_writes }
+                CatalogDownload::Whole { lsn: state.lsn(), catalog: state.catalog().clone(), last_writes }
             }
         }
     }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::Voting;
 use crate::messages::DownloadCatalog;
 use crate::settings::POLL_WAIT;
-use crate::snapshot::{Download, PackedDownload};
+use crate::snapshot::{CatalogDownload, PackedDownload};
 
 const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 
@@ -48,7 +48,7 @@ impl Voting {
             None => {
                 let taken = Instant::now();
                 let download = step_aside(|| self.applier.applied().download(known));
-                let after = known.filter(|_| matches!(download, Download::Edits(_)));
+                let after = known.filter(|_| matches!(download, CatalogDownload::Edits(_)));
                 let packed = self.host.cores.foreground(move || PackedDownload::pack(&download)).await;
                 SentCopy { packed, after, taken, next_due: taken }
             }

@@ -55,7 +55,7 @@ use silt_history::PastCatalogs;
 use silt_host::stall::StallWatch;
 use silt_query::Engine;
 use silt_statements::SqlWriter;
-use silt_txn::{CurrentValues, InFlight, TransactionManager};
+use silt_txn::{CurrentValues, EffectInFlight, TransactionManager};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -113,7 +113,7 @@ struct Session {
     /// Whether the present statement has committed its block, and has more to do. It can then no longer report an error.
     has_committed: bool,
     /// That of the present statement, until its client has been given all of its answer.
-    in_flight: Option<InFlight>,
+    in_flight: Option<EffectInFlight>,
     /// Whether the present statement has ended a block that is known to be a resend, and so has changed nothing.
     has_ended_resend: bool,
     /// Whether the last reply was `ReadyForQuery`, outside any block. The session can then end with nothing half done.
@@ -223,7 +223,7 @@ impl Session {
         };
         let ending = match ending {
             Some(ending) => ending,
-            None if self.in_flight.as_ref().is_some_and(InFlight::may_have_written) => {
+            None if self.in_flight.as_ref().is_some_and(EffectInFlight::may_have_written) => {
                 let error = Error::outcome_unknown(format!("{TERMINATED}; its statement may have taken effect"));
                 self.activity.end_commit(Some(&error));
                 if self.activity.is_running() {

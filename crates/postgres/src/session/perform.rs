@@ -6,7 +6,7 @@ use futures::FutureExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, ForeignKeys, Result};
 use silt_sql::Parameter;
-use silt_txn::InFlight;
+use silt_txn::EffectInFlight;
 
 use super::Session;
 use super::block::BlockState;
@@ -149,7 +149,7 @@ impl Session {
             Statement::AlterSystem { folding, expiry, foreign_keys } => {
                 self.refuse_in_block("ALTER SYSTEM")?;
                 let role = self.confirmed_role().await?;
-                let (in_flight, transactions) = (self.follow(InFlight::default()), &self.server.transactions);
+                let (in_flight, transactions) = (self.follow(EffectInFlight::default()), &self.server.transactions);
                 if self.source()?.is_some() {
                     in_flight.note_number();
                 }

@@ -13,7 +13,7 @@ use silt_core::Result;
 use silt_log::SourcePosition;
 use silt_sql::Parameter;
 use silt_statements::{Done, Returned};
-use silt_txn::{InFlight, Transaction};
+use silt_txn::{EffectInFlight, Transaction};
 use tokio::time::timeout;
 
 use super::block::BlockState;
@@ -152,7 +152,7 @@ impl Session {
     }
 
     /// Call this before a statement can take effect, so that a termination is not reported as a refusal.
-    pub(super) fn follow(&mut self, in_flight: InFlight) -> InFlight {
+    pub(super) fn follow(&mut self, in_flight: EffectInFlight) -> EffectInFlight {
         self.in_flight.insert(in_flight).clone()
     }
 

@@ -27,7 +27,7 @@ pub use self::assumed::needs_snapshot;
 use crate::catalog_view::CatalogView;
 use crate::counters::{CurrentValues, PrivateRuns};
 use crate::displaced::displaced_by;
-use crate::in_flight::InFlight;
+use crate::in_flight::EffectInFlight;
 use crate::overlay::Overlay;
 use crate::pipeline::{Arrival, MAX_SHARED_AGE, Pipeline, Upcoming};
 use crate::resources::Resources;
@@ -46,7 +46,7 @@ pub struct Workspace {
     pub claim: Option<TaskClaim>,
     /// What the commit [sets](silt_log::Op::SetOffsets) for the task that it has claimed.
     pub offsets: Vec<(String, u64)>,
-    pub in_flight: InFlight,
+    pub in_flight: EffectInFlight,
     /// The privileges that its writes have needed. The log checks them again at the commit.
     needs: BTreeMap<TableId, Privileges>,
     /// The committed tables whose rows its statements have read, each as it was at the first such read, with its LSN.
@@ -107,7 +107,7 @@ impl Workspace {
             login: None,
             claim: None,
             offsets: Vec::new(),
-            in_flight: InFlight::default(),
+            in_flight: EffectInFlight::default(),
             needs: BTreeMap::new(),
             tables_read: BTreeMap::new(),
             search_path: SearchPath::default(),
