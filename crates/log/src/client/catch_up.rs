@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::{Lsn, Result};
-use silt_host::{Host, watch};
+use silt_host::Host;
 use tokio::time::{Instant, sleep};
 
 use super::link::{CALL_MARGIN, LeaderLink, RETRY_PAUSE};
@@ -42,34 +42,15 @@ impl Downloader {
     }
 }
 
-pub(super) struct CatchUp {
-    /// The latest LSN that a reply has named and not brought.
-    wanted: watch::Sender<Lsn>,
-    downloaded: watch::Sender<()>,
-}
-
-impl CatchUp {
-    pub fn new() -> Self {
-        Self { wanted: watch::Sender::new(Lsn::ZERO), downloaded: watch::Sender::default() }
-    }
-}
-
 impl LeaderLink {
-    /// Ends once the known snapshot has reached this LSN. The download goes on if this is dropped.
-    pub async fn catch_up_with(&self, lsn: Lsn) {
-        let mut downloaded = self.catch_up.downloaded.subscribe();
-        self.catch_up.wanted.send_modify(|wanted| *wanted = lsn.max(*wanted));
-        downloaded.wait_for(|()| self.known_lsn() >= lsn).await.ok();
-    }
-
     pub async fn keep_catching_up(self: Arc<Self>) {
-        let mut wanted = self.catch_up.wanted.subscribe();
+        let mut wanted = self.wanted.subscribe();
         while wanted.changed().await.is_ok() {
             let (lsn, mut downloader) = (*wanted.borrow_and_update(), Downloader::new());
             while self.known_lsn() < lsn {
                 self.download(&mut downloader, lsn).await;
             }
-            self.catch_up.downloaded.send_replace(());
+            self.downloaded.send_replace(());
         }
     }
 

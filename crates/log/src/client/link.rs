@@ -16,7 +16,6 @@ use silt_host::{Host, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::INLINE_BYTES;
-use super::catch_up::CatchUp;
 use super::leader_clock::LeaderClock;
 use super::routing::Routing;
 use crate::compression::Compression;
@@ -54,7 +53,9 @@ pub(super) struct LeaderLink {
     pub connected: Instant,
     pub addresses: Mutex<Vec<String>>,
     pub routing: Mutex<Routing>,
-    pub catch_up: CatchUp,
+    /// The latest LSN that a reply has named and not brought.
+    pub wanted: watch::Sender<Lsn>,
+    pub downloaded: watch::Sender<()>,
     known: Mutex<Snapshot>,
     seen: Mutex<SeenEntry>,
     leader_clock: Mutex<LeaderClock>,
@@ -75,7 +76,8 @@ impl LeaderLink {
             leader_clock: Mutex::default(),
             addresses: Mutex::new(addresses),
             routing: Mutex::new(routing),
-            catch_up: CatchUp::new(),
+            wanted: watch::Sender::new(Lsn::ZERO),
+            downloaded: watch::Sender::default(),
         }
     }
 
@@ -129,6 +131,13 @@ impl LeaderLink {
         let Some(lsn) = self.hear(self.see(reply)) else { return Ok(()) };
         let caught_up = timeout(self.request_timeout(), self.catch_up_with(lsn)).await;
         caught_up.map_err(|_| Error::retry("this node has yet to catch up with the catalog"))
+    }
+
+    /// Ends once a download has brought the known snapshot to this LSN. The download goes on if this is dropped.
+    pub async fn catch_up_with(&self, lsn: Lsn) {
+        let mut downloaded = self.downloaded.subscribe();
+        self.wanted.send_modify(|wanted| *wanted = lsn.max(*wanted));
+        downloaded.wait_for(|()| self.known_lsn() >= lsn).await.ok();
     }
 
     pub fn leader_address(&self) -> Option<String> {
