@@ -86,6 +86,7 @@ pub enum PolicyEdit {
 
 impl PolicyCondition {
     /// What stands for one that can no longer mean what it did. To leave a restrictive policy out would show more.
+    #[expect(clippy::disallowed_methods, reason = "the text is a constant")]
     pub fn passing_no_row() -> Self {
         Self {
             query: View::new("SELECT true WHERE false".into(), BTreeMap::new()),
