@@ -8,6 +8,7 @@ import contextlib
 import itertools
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Self
 
 import psycopg
 from harness import Cluster, Postgres, outcome, until
@@ -24,7 +25,7 @@ class GatedCluster(Cluster):
         super().__init__("--query-nodes", 2, "--query-memory", "1GiB", "--delta-memory", "1GiB", *cold, *options)
         self.unused = [f"gate{number}" for number in range(gates)]
 
-    def __enter__(self) -> "GatedCluster":
+    def __enter__(self) -> Self:
         super().__enter__()
         self.watcher = self.connect(0)
         self.watcher.execute("; ".join(f"CREATE TABLE {gate} (n INT); INSERT INTO {gate} VALUES (1), (3)" for gate in self.unused))

@@ -51,9 +51,9 @@ def a_delete_that_is_ignored_for_its_version_leaves_the_same_row():
     with GatedCluster() as cluster:
         client, other = sessions(cluster, VERSIONED, nodes=(0, 1))
         gate = cluster.gate()
-        with gate.holding([(client, f"UPDATE t SET n = n + 1 WHERE {gate.condition}")]) as [held]:
-            with other.cursor().copy("COPY t (k, n, v, _deleted) FROM STDIN") as copy:
-                copy.write("1\t0\t4\tt\n2\t0\t6\tt\n2\t9\t7\tf\n")
+        update, changes = f"UPDATE t SET n = n + 1 WHERE {gate.condition}", "COPY t (k, n, v, _deleted) FROM STDIN"
+        with gate.holding([(client, update)]) as [held], other.cursor().copy(changes) as copy:
+            copy.write("1\t0\t4\tt\n2\t0\t6\tt\n2\t9\t7\tf\n")
         seen = held.result(), outcome(other, "SELECT * FROM t ORDER BY k")
         assert seen == ("UPDATE 1", [(1, 1, 5), (2, 9, 7)]), f"only the second row was deleted, and the update gave {seen}"
 
