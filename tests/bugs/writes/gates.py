@@ -11,6 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
 import psycopg
+
 from harness import Cluster, Postgres, outcome, until
 
 later = ThreadPoolExecutor(64).submit
