@@ -47,7 +47,7 @@ def a_snapshot_from_before_a_split_and_checkpoints_outlast_two_paused_replicas()
         run(db, "CREATE TABLE t (k INT PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 100)", "CREATE TABLE other (k INT)")
         db.execute("CREATE SNAPSHOT first")
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM other")
-        placed = lambda column: {row[0] for row in db.execute(f"SELECT {column} FROM silt.tablets WHERE table_name = 't'")}  # noqa: E731
+        placed = lambda column: {row[0] for row in db.execute(f"SELECT {column} FROM silt.tablets WHERE table_name = 't'")}
         replicas = placed("node")
         db.execute("INSERT INTO t SELECT generate_series(1001, 7000)")
         until(lambda: len(placed("tablet")) > 1, what="the split")
