@@ -4,8 +4,8 @@
 
 **Cause.** The kernel accepts a paused process's connections, and only that step had a timeout.
 
-**Fix.** After two seconds the next node is tried beside it, and the first to log in is used. A login has a minute in all, and the renewal of a snapshot 90 seconds.
+**Fix.** After two seconds the next node is tried beside it, and the first to log in is used. A login has a minute in all.
 
-**Cost.** None. A statement whose node is paused after the login still waits for that node.
+**Cost.** None. A statement of `silt sql` or `silt load` whose node is paused after the login still waits for that node.
 
 **Test.** `slow_transfers.commands_pass_over_a_query_node_that_is_paused`.

@@ -27,13 +27,13 @@
 //! and a node takes a [`LineTurn`] for each look and its put, so that no two records can stray together. They may still stray one after
 //! the other, if the first is put again in the original meanwhile. So each also [names the very record](ChainLink) that it follows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Checkpoint, LineMark, Role};
 use silt_core::envelope::Format;
-use silt_core::{Epoch, Error, Lsn, ObjectName, Result};
+use silt_core::{Epoch, Error, Lsn, ObjectName, Result, TableId};
 use silt_log::{LogClient, Maintenance};
 use silt_store::Store;
 use tokio::sync::MutexGuard;
@@ -73,6 +73,8 @@ pub(crate) struct MarkInBucket {
     #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
     history: Option<BTreeSet<u64>>,
     #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
+    departed: BTreeMap<ObjectName, BTreeSet<TableId>>,
+    #[serde(deserialize_with = "silt_core::version::since::<18, _, _>")]
     chain: Option<ChainLink>,
 }
 
@@ -92,9 +94,9 @@ impl MarkInBucket {
         spared: Spared,
         chain: Option<ChainLink>,
     ) -> Result<()> {
-        let Spared { checkpoint, history } = spared;
+        let Spared { checkpoint, history, departed } = spared;
         let LineMark { number, lsn, token } = mark;
-        let stored = Self { number, lsn, token, address: store.address().into(), checkpoint, history, chain };
+        let stored = Self { number, lsn, token, address: store.address().into(), checkpoint, history, departed, chain };
         store.put_if_absent(&name, MARK.encode(&stored).into()).await.map(drop)
     }
 
@@ -116,7 +118,7 @@ impl MarkInBucket {
     }
 
     pub fn spared(&self) -> Spared {
-        Spared { checkpoint: self.checkpoint.clone(), history: self.history.clone() }
+        Spared { checkpoint: self.checkpoint.clone(), history: self.history.clone(), departed: self.departed.clone() }
     }
 }
 

@@ -8,10 +8,10 @@
 //! the bucket   mark 6 spares 10 and s                      mark 7 spares 10
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use silt_core::ObjectName;
 use silt_core::catalog::{Catalog, Checkpoint};
+use silt_core::{ObjectName, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The default is for a log that has made no mark, and so has deleted nothing.
@@ -21,6 +21,8 @@ pub struct Spared {
     pub checkpoint: Option<Checkpoint>,
     /// A digest of the name of each manifest that history kept then.
     pub(crate) history: Option<BTreeSet<u64>>,
+    /// The manifests of departed tables that were written for that checkpoint, with their stand-ins. Its own catalog is too early to name them.
+    pub departed: BTreeMap<ObjectName, BTreeSet<TableId>>,
 }
 
 fn digest(manifest: &ObjectName) -> u64 {
@@ -31,7 +33,13 @@ impl Spared {
     /// The catalog must be no older than the mark, or it might keep what is garbage behind that mark.
     pub(crate) fn by(catalog: &Catalog) -> Self {
         let history = catalog.history.manifests().map(|kept| digest(&kept.manifest)).collect();
-        Self { checkpoint: catalog.checkpoint.clone(), history: Some(history) }
+        let (last, mut departed) = (catalog.checkpoint.as_ref().map(|it| it.lsn), BTreeMap::<_, BTreeSet<_>>::new());
+        for table in catalog.history.departed.values() {
+            if let Some(saved) = table.saved().filter(|saved| Some(saved.lsn) == last) {
+                departed.entry(saved.manifest.clone()).or_default().insert(table.stand_in);
+            }
+        }
+        Self { checkpoint: catalog.checkpoint.clone(), history: Some(history), departed }
     }
 
     /// Whether the objects of a manifest are safe from the log, if some earlier catalog kept it. Marks from before data version 18 do

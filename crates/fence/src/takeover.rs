@@ -125,7 +125,7 @@ mod tests {
 
     fn spared(number: u64) -> Spared {
         let checkpoint = Checkpoint { lsn: Lsn(10 * number), manifest: "manifest".into() };
-        Spared { checkpoint: Some(checkpoint), history: Some([number].into()) }
+        Spared { checkpoint: Some(checkpoint), history: Some([number].into()), ..Spared::default() }
     }
 
     async fn mark(store: &Store, place @ (number, _): LinePlace) {

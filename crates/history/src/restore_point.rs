@@ -51,6 +51,10 @@ impl RestorePoint {
         }
         let mut kept = BTreeSet::new();
         if let Some(spared) = spared {
+            for (manifest, tables) in spared.departed.clone() {
+                let (saved, damaged) = (Checkpoint { lsn: checkpoint.lsn, manifest }, BTreeMap::new());
+                catalog.history.apply(checkpoint.lsn, &HistoryEdit::SaveDeparted { saved, tables, damaged });
+            }
             // An older mark does not say what it spares. A manifest that is absent has then most likely been deleted.
             let is_spared = |name: &&ObjectName| spared.includes(name).unwrap_or_else(|| present.contains_key(name));
             find_departed(store, &mut catalog.history, checkpoint, present.keys().filter(is_spared)).await?;

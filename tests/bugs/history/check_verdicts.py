@@ -1,13 +1,15 @@
 """`silt check` passes nothing that it has not read, and does not take for damage what has rightly been deleted."""
 
 import os
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import disks
 from damaged_history import away, file_with, table, tool
-from damaged_tables import QUICK_COLLECTION, checkpoint, cluster_with
+from damaged_new_objects import flip_a_bit
+from damaged_tables import QUICK_COLLECTION, checkpoint, cluster_with, create_both, damage, to_both, upsert
 from harness import Cluster, MissedTrigger, case, until
 from operator_cases import SMALL, run
 from unsaved_rows import RARE_CHECKPOINTS
@@ -73,6 +75,28 @@ def a_check_reads_the_part_of_a_pack_that_only_a_snapshot_needs():
         for path in packs:
             path.write_bytes(path.read_bytes().replace(value, bytes(len(value))))
         check_names(cluster, *packs, "rows that are gone since are damaged")
+
+
+@case
+def a_check_names_damage_to_the_object_called_cluster():
+    """AU-6"""
+    with Cluster(*SMALL) as cluster:
+        flip_a_bit(Path(cluster.dir, "store", "cluster"))
+        code, said = tool("check", "--dir", cluster.dir)
+        assert code == 1 and "cluster is absent or damaged" in said, f"no restore in place would work, and `silt check` says: {said}"
+
+
+@case
+def a_check_of_a_backup_says_which_rows_it_has_not_read():
+    """AU-3. An earlier backup has the damaged object whole."""
+    with cluster_with() as (cluster, db), tempfile.TemporaryDirectory() as place:
+        index = min(create_both(cluster, db))
+        cluster.silt("backup", "--to", place)
+        damage(cluster, db, [index])
+        to_both(db, upsert(4, "1, 3000, 3"))
+        cluster.silt("backup", "--to", place)
+        code, said = tool("check", "--from", place)
+        assert code == 0 and "t were not read" in said, f"the backup has a tablet as steps of the log, and the check says: {said}"
 
 
 class Gate:

@@ -64,6 +64,19 @@ def a_restore_in_place_keeps_the_past_beside_a_table_that_lacks_a_file():
         assert got[1] == [(77,)], f"its file is back, and the damaged table gives {got}"
 
 
+@case
+def a_restore_in_place_keeps_a_table_that_was_just_dropped_while_its_manifest_is_away():
+    """AU-1"""
+    with cluster_with() as (cluster, db), contextlib.ExitStack() as stack:
+        table(db, "t", 77)
+        run(db, "CHECKPOINT", "DROP TABLE t", "CREATE SNAPSHOT s")
+        own = Path(cluster.dir, "store", outcome(db, "SELECT manifest FROM silt.snapshots WHERE name = 's'")[0][0])
+        with away(*set(own.parent.glob("*.manifest")) - {own}):
+            db = stack.enter_context(restored_in_place(cluster)).connect()
+        got = message_of(db, "UNDROP TABLE t"), outcome(db, "SELECT count(*) FROM t")
+        assert got[1] == [(77,)], f"the manifest is back, but UNDROP gives: {got[0]}"
+
+
 # OP-3
 
 

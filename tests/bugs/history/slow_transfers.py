@@ -3,10 +3,11 @@
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import disks
 from damaged_history import table, tool
-from harness import Cluster, case
+from harness import Cluster, case, outcome, until
 from operator_cases import SMALL, run
 
 # OP-6
@@ -75,3 +76,17 @@ def commands_pass_over_a_query_node_that_is_paused():
         for line in ("sql", "--url", url, "SELECT 1"), ("backup", "--dir", cluster.dir, "--to", f"{cluster.dir}/backup"):
             code, said = tool(*line, seconds=120)
             assert code == 0, f"one of two query nodes is paused, and `silt {line[0]}` says: {said}"
+
+
+@case
+def a_backup_ends_if_its_query_node_is_paused_while_it_takes_the_snapshot():
+    """AU-4. With the delta nodes paused, no checkpoint finishes."""
+    with Cluster("--query-nodes", 2, "--query-memory", "1GiB", "--delta-memory", "1GiB") as cluster, ThreadPoolExecutor() as pool:
+        table(db := cluster.connect(1), "t", 1)
+        first, deltas = cluster.nodes("query")[0], cluster.nodes("delta")
+        cluster.pause(*deltas)
+        backup = pool.submit(tool, "backup", "--url", f"postgresql://{first['sql']}", "--to", f"{cluster.dir}/backup", seconds=200)
+        until(lambda: outcome(db, "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'CREATE SNAPSHOT%' AND state = 'active'") == [(1,)])
+        cluster.pause(first)
+        code, said = backup.result()
+        assert code == 1 and "has not answered" in said, f"its query node is paused, and the backup says: {said}"

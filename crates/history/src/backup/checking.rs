@@ -35,7 +35,7 @@ impl Backup {
             if let Some(entry) = latest.filter(|_| of_last.problems.is_empty()) {
                 *of_last = self.check_rows(&entry, transfer).await?;
             }
-            let live_rows = of_last.live_rows;
+            let (live_rows, undecoded) = (of_last.live_rows, std::mem::take(&mut of_last.undecoded));
 
             let remaining = self.numbers().await?;
             if !remaining.contains(&last) {
@@ -46,7 +46,7 @@ impl Backup {
             found.retain(|number, _| remaining.contains(number));
             let numbers = found.keys().copied().collect();
             let mut findings =
-                Findings { live_rows, problems: found.into_values().flat_map(|it| it.problems).collect() };
+                Findings { live_rows, undecoded, problems: found.into_values().flat_map(|it| it.problems).collect() };
             let name = ObjectName::backup();
             let decode = |bytes: Bytes| LINEAGE.decode::<Epoch>(&bytes).map_err(|error| error.context(&name));
             findings.note(self.store.get(&name).await.and_then(decode))?;

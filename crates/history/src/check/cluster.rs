@@ -12,6 +12,7 @@ use silt_core::{Error, ErrorKind, Lsn, ObjectName, Result, TableId};
 use silt_delta::checkpoint::Manifest;
 use silt_fence::spared_now;
 use silt_fold::soundness::{Expected, expected_by};
+use silt_log::{epoch_of, read_origin};
 use silt_store::Store;
 
 use super::{Findings, ObjectCheck};
@@ -36,14 +37,10 @@ pub async fn check_cluster(store: &Store, checkpoint: &Checkpoint, transfer: &Ob
 
     let mut findings = check.rows(&manifest).await?;
     if findings.problems.is_empty() {
-        // The checkpoint has found these damaged, and has their rows in a form that only a delta node can read.
-        for tablet in catalog.tablets.values() {
-            let name = &catalog.tables[&tablet.table].name;
-            findings.note(
-                manifest.tablet(tablet.id, store).map_err(|it| it.context(format!("the rows of {name} were not read"))),
-            )?;
-        }
+        // The checkpoint has just found these damaged.
+        findings.problems = std::mem::take(&mut findings.undecoded);
     }
+    check_identity(store, &catalog, &mut findings).await?;
     let mut damaged_past = Vec::new();
     for past in past_manifests(&catalog) {
         let mut found = Findings::default();
@@ -107,6 +104,20 @@ pub async fn check_unfinished(store: &Store, last: &Checkpoint, transfer: &Objec
         return Ok(if has_gone_on { BTreeSet::new() } else { damage });
     }
     Ok(BTreeSet::new())
+}
+
+/// The running cluster does without these objects, but a restore in place cannot.
+async fn check_identity(store: &Store, catalog: &Catalog, findings: &mut Findings) -> Result<()> {
+    let restores = catalog.restores();
+    if restores > 0 {
+        findings.note(read_origin(store, restores).await)?;
+    } else if epoch_of(store, restores).await?.is_none() {
+        findings.problems.insert(format!(
+            "{} is absent or damaged, so the cluster could not be restored in place",
+            ObjectName::cluster()
+        ));
+    }
+    Ok(())
 }
 
 /// The objects of that cluster's checkpoints, from the one at `first` on.

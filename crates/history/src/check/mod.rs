@@ -21,6 +21,8 @@ pub(crate) use self::objects::ObjectCheck;
 pub struct Findings {
     pub live_rows: u64,
     pub problems: BTreeSet<String>,
+    /// The tables of which only the checksums could be verified, each with the reason.
+    pub undecoded: BTreeSet<String>,
 }
 
 impl Findings {

@@ -26,8 +26,14 @@ impl ObjectCheck<'_> {
         let (store, transfer, catalog) = (self.store, self.transfer, &manifest.state.catalog);
         let (mut findings, mut rounds, mut rows) = (Findings::default(), BTreeMap::<_, Vec<_>>::new(), 0);
         for tablet in catalog.tablets.values() {
-            let Ok(saved) = manifest.tablet(tablet.id, store) else { continue };
             let table = &catalog.tables[&tablet.table];
+            let saved = match manifest.tablet(tablet.id, store) {
+                Ok(saved) => saved,
+                Err(why) => {
+                    findings.undecoded.insert(format!("some rows of {} were not read: {}", table.name, why.message));
+                    continue;
+                }
+            };
             rounds
                 .entry(rows / ROWS_AT_ONCE)
                 .or_default()

@@ -28,7 +28,7 @@ pub struct CheckOptions {
 impl CheckOptions {
     pub async fn run(self) -> Result<()> {
         let transfer = ObjectTransfer::new(Cores::threads()?);
-        let Findings { live_rows, problems } = match &self.from {
+        let Findings { live_rows, problems, undecoded } = match &self.from {
             Some(place) => check_backup(place, &transfer).await.with_context(|| format!("cannot check {place}"))?,
             None => self.check_cluster(&transfer).await?,
         };
@@ -38,6 +38,9 @@ impl CheckOptions {
             "problems found: {}. See \"A damaged backup\" in docs/recovery.md",
             problems.len()
         );
+        for tablets in undecoded {
+            println!("Their checksums are right, but {tablets}");
+        }
         println!("Nothing is damaged. Read {}, and {live_rows} live rows.", megabytes(transfer.progress().0));
         Ok(())
     }

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use silt_host::Random;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -39,13 +39,34 @@ pub struct ConnectionOptions {
 impl ConnectionOptions {
     /// The server's notices are printed as they come.
     pub async fn connect(&self) -> Result<Client> {
+        Ok(self.connect_to_some_node().await?.0)
+    }
+
+    /// Runs some work on a new connection, and fails if its node stops answering. The kernel of one that is paused still answers keepalives.
+    pub async fn while_node_answers<T>(&self, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+        let ((client, node), tls) = (self.connect_to_some_node().await?, self.tls()?);
+        let until_silent = async {
+            sleep(PROBE_INTERVAL).await;
+            // A refusal is an answer too.
+            while timeout(LOGIN_TIMEOUT, node.connect(tls.clone())).await.is_ok() {
+                sleep(PROBE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            outcome = work(&client) => outcome,
+            () = until_silent => Err(anyhow!("its query node has not answered in {LOGIN_TIMEOUT:?}; run it again")),
+        }
+    }
+
+    /// Also gives the settings that lead to that node.
+    async fn connect_to_some_node(&self) -> Result<(Client, Config)> {
         let (config, tls) = (self.config()?, self.tls()?);
         let configs = one_for_each_host(&config);
-        let attempts = configs.iter().map(|config| config.connect(tls.clone()));
+        let attempts = configs.iter().map(|config| config.connect(tls.clone()).map_ok(move |both| (both, config)));
         let outcome = timeout(LOGIN_TIMEOUT, first_to_succeed(attempts)).await;
         let outcome =
             outcome.map_err(|_| anyhow!("cannot connect: no query node has answered in {LOGIN_TIMEOUT:?}"))?;
-        let (client, mut connection) = outcome.map_err(explain).context("cannot connect")?;
+        let ((client, mut connection), node) = outcome.map_err(explain).context("cannot connect")?;
         tokio::spawn(async move {
             let mut messages = futures::stream::poll_fn(|context| connection.poll_message(context));
             while let Some(Ok(message)) = messages.next().await {
@@ -54,7 +75,7 @@ impl ConnectionOptions {
                 }
             }
         });
-        Ok(client)
+        Ok((client, node.clone()))
     }
 
     /// Runs some work on a connection. Ctrl-C asks the server to cancel it, so that its outcome is still reported.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use silt_core::Lsn;
 use silt_core::catalog::Checkpoint;
 use silt_history::{Home, RunIds};
@@ -18,8 +18,6 @@ use crate::restoring::open_existing;
 
 const LENT: &str = "FOR 10 MINUTES";
 const RENEW_INTERVAL: Duration = Duration::from_secs(30);
-/// Several renewals may meet a node that has hung before the snapshot expires.
-const STATEMENT_TIMEOUT: Duration = Duration::from_secs(90);
 const MACHINE_ID: &str = "/sys/class/dmi/id/product_uuid";
 const LISTING: &str = "SELECT lsn, manifest, store, store_endpoint FROM silt.snapshots";
 
@@ -56,19 +54,25 @@ impl ClusterAccess {
 
     /// Takes a snapshot, in place of any with this name. The command that had that one then fails.
     pub async fn borrow_snapshot(&self, name: String) -> Result<LentSnapshot<'_>> {
-        let client = self.connection.connect().await?;
-        if self.create(&client, &name).await?.is_none() {
-            client.batch_execute(&format!("DROP SNAPSHOT IF EXISTS {}", quoted(&name, '"'))).await.map_err(explain)?;
-            self.create(&client, &name).await?.context("another such command has just begun")?;
-        }
-        let row = find(&client, &name).await?.context("another such command has just begun")?;
+        let borrow = async |client: &Client| {
+            if self.create(client, &name).await?.is_none() {
+                client
+                    .batch_execute(&format!("DROP SNAPSHOT IF EXISTS {}", quoted(&name, '"')))
+                    .await
+                    .map_err(explain)?;
+                self.create(client, &name).await?.context("another such command has just begun")?;
+            }
+            find(client, &name).await?.context("another such command has just begun")
+        };
+        let row = self.connection.while_node_answers(borrow).await?;
         self.lend(name, &row)
     }
 
     /// The snapshot of the last checkpoint, which needs no name for as long as no other checkpoint finishes.
     pub async fn last_snapshot(&self) -> Result<LentSnapshot<'_>> {
-        let (client, query) = (self.connection.connect().await?, format!("{LISTING} ORDER BY lsn DESC LIMIT 1"));
-        let row = client.query_opt(&query, &[]).await.map_err(explain)?.context("the cluster keeps no snapshot")?;
+        let query = format!("{LISTING} ORDER BY lsn DESC LIMIT 1");
+        let last = async |client: &Client| client.query_opt(&query, &[]).await.map_err(explain);
+        let row = self.connection.while_node_answers(last).await?.context("the cluster keeps no snapshot")?;
         self.lend(String::new(), &row)
     }
 
@@ -98,7 +102,8 @@ impl ClusterAccess {
 
     /// A cluster of an older build has none, and is refused once its snapshot has shown which build that is.
     pub async fn log_runs(&self) -> Result<RunIds> {
-        match self.connection.connect().await?.query("SELECT run FROM silt.log_runs", &[]).await {
+        let list = async |client: &Client| Ok(client.query("SELECT run FROM silt.log_runs", &[]).await);
+        match self.connection.while_node_answers(list).await? {
             Err(error) if error.code() == Some(&tokio_postgres::error::SqlState::UNDEFINED_TABLE) => Ok(RunIds::new()),
             rows => Ok(rows.map_err(explain)?.iter().map(|row| row.get::<_, i64>(0) as u64).collect()),
         }
@@ -145,14 +150,11 @@ impl LentSnapshot<'_> {
 
     /// It connects again each time, so that it outlasts any one query node.
     async fn run_if_ours(&self, verb: &str, rest: &str) -> Result<()> {
-        let running = tokio::time::timeout(STATEMENT_TIMEOUT, self.run_on_some_node(verb, rest));
-        running.await.map_err(|_| anyhow!("no query node has answered in {STATEMENT_TIMEOUT:?}"))?
-    }
-
-    async fn run_on_some_node(&self, verb: &str, rest: &str) -> Result<()> {
-        let client = self.access.connection.connect().await?;
-        let is_ours = find(&client, &self.name).await?.is_some_and(|row| checkpoint_in(&row) == self.checkpoint);
-        ensure!(is_ours, "its snapshot has been dropped, perhaps by another such command");
-        client.batch_execute(&format!("{verb} SNAPSHOT {} {rest}", quoted(&self.name, '"'))).await.map_err(explain)
+        let run = async |client: &Client| {
+            let is_ours = find(client, &self.name).await?.is_some_and(|row| checkpoint_in(&row) == self.checkpoint);
+            ensure!(is_ours, "its snapshot has been dropped, perhaps by another such command");
+            client.batch_execute(&format!("{verb} SNAPSHOT {} {rest}", quoted(&self.name, '"'))).await.map_err(explain)
+        };
+        self.access.connection.while_node_answers(run).await
     }
 }
