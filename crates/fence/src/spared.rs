@@ -32,12 +32,10 @@ fn digest(manifest: &ObjectName) -> u64 {
 impl Spared {
     /// The catalog must be no older than the mark, or it might keep what is garbage behind that mark.
     pub(crate) fn by(catalog: &Catalog) -> Self {
-        let history = catalog.history.manifests().map(|kept| digest(&kept.manifest)).collect();
+        let history = catalog.spared_history().map(|kept| digest(&kept.manifest)).collect();
         let (last, mut departed) = (catalog.checkpoint.as_ref().map(|it| it.lsn), BTreeMap::<_, BTreeSet<_>>::new());
-        for table in catalog.history.departed.values() {
-            if let Some(saved) = table.saved().filter(|saved| Some(saved.lsn) == last) {
-                departed.entry(saved.manifest.clone()).or_default().insert(table.stand_in);
-            }
+        for (stand_in, saved) in catalog.restorable_departed().filter(|(_, saved)| Some(saved.lsn) == last) {
+            departed.entry(saved.manifest.clone()).or_default().insert(stand_in);
         }
         Self { checkpoint: catalog.checkpoint.clone(), history: Some(history), departed }
     }

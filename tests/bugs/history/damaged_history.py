@@ -77,6 +77,24 @@ def a_restore_in_place_keeps_a_table_that_was_just_dropped_while_its_manifest_is
         assert got[1] == [(77,)], f"the manifest is back, but UNDROP gives: {got[0]}"
 
 
+@case
+def a_restore_in_place_has_a_dropped_table_that_was_dropped_again_since_its_checkpoint():
+    """AU-7. The old cluster makes a mark after the second drop."""
+    with cluster_with("fold.gc_interval=200ms") as (cluster, db):
+        table(db, "t", 77)
+        run(db, "DROP TABLE t", "CREATE SNAPSHOT s", "UNDROP TABLE t")
+        db.execute("DROP TABLE t")
+
+        def last_mark():
+            return max(int(path.name.partition("-")[0]) for path in Path(cluster.dir).glob("store/line/*/*"))
+
+        before = last_mark()
+        until(lambda: db.execute("CREATE TABLE other (k INT); DROP TABLE other") and last_mark() > before + 1, what="two marks")
+        with restored_in_place(cluster) as new:
+            got = message_of(new.connect(), "UNDROP TABLE t"), outcome(new.connect(), "SELECT count(*) FROM t")
+            assert got[1] == [(77,)], f"the restored cluster has no such table, and UNDROP gives: {got[0]}"
+
+
 # OP-3
 
 

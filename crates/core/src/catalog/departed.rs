@@ -111,6 +111,21 @@ impl Catalog {
         self.has_history(table) && self.tablets_of(table).any(|tablet| tablet.born < lsn)
     }
 
+    /// The saved tables that a restore from the last checkpoint could have, by their stand-ins. The log may be all that has the one which
+    /// has since taken such a table's place.
+    pub fn restorable_departed(&self) -> impl Iterator<Item = (TableId, &Checkpoint)> {
+        let last = self.checkpoint.as_ref().map_or(Lsn::ZERO, |last| last.lsn);
+        let displaced = self.history.displaced.iter().filter(move |(_, (at, _))| *at > last);
+        let saved = self.history.departed.values().filter_map(|it| Some((it.stand_in, it.saved()?)));
+        saved.chain(displaced.map(|(&stand_in, (_, saved))| (stand_in, saved)))
+    }
+
+    /// Every manifest of the past whose objects must be spared. One may come several times.
+    pub fn spared_history(&self) -> impl Iterator<Item = &Checkpoint> {
+        let snapshots = self.history.checkpoints.values().map(|kept| &kept.checkpoint);
+        snapshots.chain(self.restorable_departed().map(|(_, saved)| saved))
+    }
+
     /// The name by which it would be brought back. A table that was truncated may have been dropped since.
     pub fn name_of_departed<'a>(&'a self, departure: &'a Departure) -> Option<&'a RelationName> {
         let dropped_as = |id| {
@@ -128,7 +143,8 @@ impl Catalog {
     /// Call it before the table's tablets are removed.
     pub(super) fn note_departure(&mut self, at: Lsn, id: TableId, departure: Departure) {
         if self.would_keep(at, &self.tables[&id]) {
-            self.history.departed.insert(departure, Arc::new(self.departing(at, id)));
+            let departed = Arc::new(self.departing(at, id));
+            self.history.set_departed(at, departure, Some(departed));
         }
     }
 

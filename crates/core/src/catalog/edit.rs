@@ -226,7 +226,7 @@ impl Catalog {
             Edit::DropTable { table } => {
                 let name = self.tables[table].name.clone();
                 self.note_departure(lsn, *table, Departure::Dropped(name.clone()));
-                self.history.departed.remove(&Departure::Truncated(*table));
+                self.history.set_departed(lsn, Departure::Truncated(*table), None);
                 self.retire_tablets(lsn, *table);
                 self.note_dropped_relation(lsn, &name);
                 self.names.remove(&name);

@@ -56,6 +56,10 @@ pub struct KeptHistory {
     pub marked: Lsn,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub departed: OrdMap<Departure, Arc<DepartedTable>>,
+    /// The saved ones whose place another has taken, by their stand-ins, each with the LSN of that. Nothing can bring them back but a
+    /// restore from an earlier checkpoint.
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<18, _, _, _>")]
+    pub displaced: OrdMap<TableId, (Lsn, Checkpoint)>,
     /// The end of the last `VACUUM FULL`. A checkpoint inherits no pack from before it, since that may hold an erased row.
     pub vacuumed_at: Lsn,
     /// When the latest snapshot that is in a backup was taken.
@@ -158,6 +162,7 @@ impl Default for KeptHistory {
             names: OrdMap::new(),
             marked: Lsn::ZERO,
             departed: OrdMap::new(),
+            displaced: OrdMap::new(),
             vacuumed_at: Lsn::ZERO,
             backed_up_to: UnixMillis::ZERO,
             offered: OrdMap::new(),
@@ -208,7 +213,7 @@ impl KeptHistory {
         tables.flat_map(|(departed, unsaved)| unsaved.tablets.iter().map(|it| (it.id, (departed.at, it)))).collect()
     }
 
-    /// Every manifest whose objects must be spared. One may come several times.
+    /// Every manifest that can be read or copied from. One may come several times.
     pub fn manifests(&self) -> impl Iterator<Item = &Checkpoint> {
         let of_departed = self.departed.values().filter_map(|departed| departed.saved());
         self.checkpoints.values().map(|kept| &kept.checkpoint).chain(of_departed)
@@ -269,8 +274,7 @@ impl KeptHistory {
                 is_meant.then(|| DepartedTable { damage: Some(damage.clone()), ..departed.clone() })
             }),
             HistoryEdit::SetDeparted { key, to } => {
-                self.departed.remove(key);
-                self.departed.extend(to.clone().map(|to| (key.clone(), to)));
+                self.set_departed(lsn, key.clone(), to.clone());
                 // No time has passed, and a commit may have thousands of these.
                 return;
             }
@@ -289,6 +293,13 @@ impl KeptHistory {
         self.forget_expired();
     }
 
+    pub(super) fn set_departed(&mut self, lsn: Lsn, key: Departure, to: Option<Arc<DepartedTable>>) {
+        if let Some(old) = self.departed.remove(&key) {
+            self.displaced.extend(old.saved().map(|saved| (old.stand_in, (lsn, saved.clone()))));
+        }
+        self.departed.extend(to.map(|to| (key, to)));
+    }
+
     fn keep(&mut self, checkpoint: Checkpoint, taken: LogTime, next: NextIds) {
         let (lsn, is_lasting) = (checkpoint.lsn, self.needs_lasting(taken.steady));
         if let Some(&(last, KeptCheckpoint { superseded: None, .. })) = self.checkpoints.get_max() {
@@ -301,6 +312,7 @@ impl KeptHistory {
             let is_passed = departed.passed.is_none() && departed.at < lsn;
             is_passed.then(|| DepartedTable { passed: Some(taken.steady), rows: rows(), ..departed.clone() })
         });
+        self.displaced = self.displaced.clone().into_iter().filter(|(_, (at, _))| *at > lsn).collect();
         if let Some(excess @ 1..) = self.departed.len().checked_sub(MAX_DEPARTED_TABLES) {
             let by_age = BTreeSet::from_iter(self.departed.iter().map(|(key, departed)| (departed.at, key.clone())));
             by_age.iter().take(excess).for_each(|(_, key)| drop(self.departed.remove(key)));

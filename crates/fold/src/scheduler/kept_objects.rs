@@ -39,7 +39,7 @@ impl KeptObjects {
         catalog: &Catalog,
         objects: &mut Vec<ObjectName>,
     ) -> Result<()> {
-        let kept = BTreeMap::from_iter(catalog.history.manifests().map(|kept| (&kept.manifest, kept)));
+        let kept = BTreeMap::from_iter(catalog.spared_history().map(|kept| (&kept.manifest, kept)));
         let (mut numbers, mut unknown) = (RoaringTreemap::new(), Vec::new());
         for (&name, &checkpoint) in &kept {
             if !matches!(self.manifests.get(name), Some(NamedObjects::Known(_))) {
@@ -87,7 +87,7 @@ impl KeptObjects {
     /// Forgets the manifests that this catalog no longer keeps. Returns the objects that only such manifests had, until
     /// [`Self::forget_released`].
     pub(super) fn released_by(&mut self, catalog: &Catalog) -> BTreeSet<ObjectName> {
-        let kept = BTreeSet::from_iter(catalog.history.manifests().map(|kept| &kept.manifest));
+        let kept = BTreeSet::from_iter(catalog.spared_history().map(|kept| &kept.manifest));
         if self.manifests.extract_if(.., |name, _| !kept.contains(name)).count() > 0 {
             let mut numbers = RoaringTreemap::new();
             for contents in self.manifests.values() {
