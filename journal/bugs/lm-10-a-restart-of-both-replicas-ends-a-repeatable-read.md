@@ -6,8 +6,9 @@
 
 **Cause.** Every request gave up after `delta_client.retry_timeout`, whether the replicas had refused it or could not be reached.
 
-**Fix.** A reader at a durable pin waits while all the replicas are down or unreachable, for up to `delta_client.request_timeout`. It takes the latest catalog for each try, so it also finds replicas that replace them.
+**Fix.** A reader at a durable pin tries again while all the replicas of a tablet are down or unreachable, for up to `delta_client.request_timeout`. Retries use the latest catalog, so they also find replicas that replace them.
+The first fix waited inside the request, which caused [AD-2](ad-2-a-pinned-wait-passes-to-other-queries.md) and [AD-5](ad-5-a-pinned-wait-holds-up-sound-tables.md).
 
-**Cost.** In such an outage, these statements wait for up to two minutes where they failed in three seconds. So may another query that shares their request. A pinned query that shares another's fetch of rows can still fail with it; one that shares a listing asks again.
+**Cost.** In such an outage, these statements wait for up to two minutes where they failed in three seconds. That includes a lone write that has pinned its snapshot.
 
 **Test.** The case of two restarted replicas in `tests/bugs/delta/lasting_snapshots.py`.

@@ -24,20 +24,35 @@ def live_rows_are_exact_in_snapshots_that_the_live_tablets_lack():
         assert counts == [[(115, 115, 115)]] * 2, counts
 
 
-@case
-def a_repeatable_read_waits_for_replicas_that_are_both_restarted():
+def restart_both_replicas(earlier_query, other_query):
     with cluster("--query-nodes", 1) as c:
-        db, reader, answers = c.connect(), c.connect(), []
-        run(db, "CREATE TABLE first (k INT)", *(f"CREATE TABLE {name} AS SELECT generate_series(1, 100) k" for name in "tu"))
-        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM first")
+        db, reader, answers = c.connect(options="-c statement_timeout=60s"), c.connect(), []
+        run(db, "CREATE TABLE first (k INT)", *(f"CREATE TABLE {name} AS SELECT g AS a, g AS k FROM generate_series(1, 100) g" for name in "tu"))
+        reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {earlier_query}")
         c.kill(*c.nodes("delta"))
         query = threading.Thread(target=lambda: answers.append(outcome(reader, "SELECT sum(k) FROM t")), daemon=True)
         query.start()
         # A query with no pin gives up. By the second time, the reader has waited for longer.
-        without_a_pin = [outcome(db, "SELECT sum(k) FROM u") for _ in range(2)]
+        without_a_pin = [outcome(db, other_query) for _ in range(2)]
         c.up()
         query.join()
         assert (without_a_pin, answers) == (["40001"] * 2, [[(5050,)]]), (without_a_pin, answers)
+
+
+@case
+def a_repeatable_read_waits_for_replicas_that_are_both_restarted():
+    restart_both_replicas("SELECT * FROM first", "SELECT sum(k) FROM u")
+
+
+@case
+def only_the_repeatable_read_waits_when_two_queries_share_a_list_of_parts():
+    restart_both_replicas("SELECT * FROM first", "SELECT sum(k) FROM t")
+
+
+@case
+def only_the_repeatable_read_waits_when_two_queries_share_a_fetch():
+    """Whichever asks first, the other must neither fail nor wait because of it."""
+    restart_both_replicas("SELECT sum(a) FROM t", "SELECT sum(k) FROM t")
 
 
 @case
@@ -53,5 +68,5 @@ def a_snapshot_from_before_a_split_and_checkpoints_outlast_two_paused_replicas()
         until(lambda: len(placed("tablet")) > 1, what="the split")
         c.pause(*(node for node in c.nodes("delta") if node["name"] in replicas))
         until(lambda: outcome(db, "SELECT count(*) FROM t") == [(6100,)], 120, "the rebuild")
-        answers = [outcome(reader, "SELECT count(*) FROM t"), outcome(db, "CREATE SNAPSHOT second")]
-        assert answers == [[(100,)], "CREATE SNAPSHOT"], answers
+        answers = [outcome(reader, "SELECT count(*) FROM t"), outcome(reader, COUNTS), outcome(db, "CREATE SNAPSHOT second")]
+        assert answers == [[(100,)], [(100, 100, 100)], "CREATE SNAPSHOT"], answers

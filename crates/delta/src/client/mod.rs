@@ -69,8 +69,7 @@ impl DeltaClient {
         Self { replicas: Arc::new(Replicas::new(host.clone(), settings, zone)), latest: None }
     }
 
-    /// A client that waits for the replicas of a durably pinned snapshot while they are all away, and learns from `latest` where they
-    /// come back. Whoever made that pin would lose a whole transaction to an error.
+    /// A client that learns from `latest` which snapshots are durably pinned, and where their tablets can be rehydrated.
     #[must_use]
     pub fn following(self, latest: watch::Receiver<Arc<Catalog>>) -> Self {
         Self { latest: Some(latest), ..self }
@@ -223,16 +222,20 @@ impl DeltaClient {
         self.stats_of(catalog, catalog.tablets.keys().copied().collect(), at).await
     }
 
-    /// The same, for only some tablets. The catalog may be a later one.
+    /// The same, for only some tablets. The catalog may be a later one. If that has a pin at `at`, a second round offers a replay.
     pub async fn stats_of(
         &self,
         catalog: &Catalog,
         tablets: Vec<TabletId>,
         at: Lsn,
     ) -> BTreeMap<TabletId, TabletStats> {
-        let questions = tablets.into_iter().map(|tablet| (tablet, Stats)).collect_vec();
-        let answers = self.replicas.ask(catalog, at, false, &questions).await;
-        questions.iter().zip(answers).filter_map(|((tablet, _), answer)| Some((*tablet, answer.ok()?))).collect()
+        let mut stats = BTreeMap::new();
+        for may_replay in [false].into_iter().chain(is_pinned(catalog, at).then_some(true)) {
+            let questions = tablets.iter().filter(|id| !stats.contains_key(*id)).map(|&id| (id, Stats)).collect_vec();
+            let answers = self.replicas.ask(catalog, at, may_replay, &questions).await;
+            stats.extend(questions.iter().zip(answers).filter_map(|((id, _), answer)| Some((*id, answer.ok()?))));
+        }
+        stats
     }
 
     /// Figures for each tablet of one table, in the order of their hash ranges. The catalog must be that of `at`.
@@ -292,6 +295,15 @@ impl DeltaClient {
         Ok(self.replicas.host.rpc.call(&node.rpc, &AwaitLoad { placed_at, indexes }, timeout).await?)
     }
 
+    /// Whether a reader at `at` who has been refused for so long should try again. That is so if its snapshot is durably pinned, and
+    /// one of these tablets has no replica that can be reached.
+    pub fn should_wait_for(&self, tablets: &[TabletId], at: Lsn, waited: Duration) -> bool {
+        let Some(latest) = self.latest.as_ref().map(|latest| latest.borrow().clone()) else { return false };
+        waited < self.replicas.settings.request_timeout
+            && is_pinned(&latest, at)
+            && tablets.iter().any(|&tablet| self.replicas.is_unreachable(&latest, tablet, at))
+    }
+
     async fn ask_one<Q: TabletRequest>(&self, catalog: &Catalog, job: &Job, question: Q) -> Result<Q::Answer> {
         let mut answers = self.ask_all(catalog, job.begun, vec![(job.tablet, question)]).await?;
         Ok(answers.remove(0))
@@ -315,8 +327,7 @@ impl DeltaClient {
         questions: Vec<(TabletId, Q)>,
     ) -> Vec<Result<Q::Answer>> {
         let settings = &self.replicas.settings;
-        let began = Instant::now();
-        let mut deadline = began + settings.retry_timeout;
+        let mut deadline = Instant::now() + settings.retry_timeout;
         let mut answers = self.replicas.ask(catalog, at, false, &questions).await;
         let mut has_offered_replay = false;
         loop {
@@ -325,12 +336,9 @@ impl DeltaClient {
                 return answers;
             }
             let latest = self.latest.as_ref().map(|it| it.borrow().clone()).filter(|latest| is_pinned(latest, at));
-            // A pinned snapshot's time runs only while some node can hear that it may replay the log.
-            if let Some(latest) = latest.as_ref().filter(|_| began.elapsed() < settings.request_timeout) {
-                let is_unreachable = |&index: &usize| self.replicas.is_unreachable(latest, questions[index].0, at);
-                if !has_offered_replay || refused.iter().all(is_unreachable) {
-                    deadline = Instant::now() + settings.retry_timeout;
-                }
+            if latest.is_some() && !has_offered_replay {
+                // The first round may have spent all the time on replicas that are silent.
+                deadline = Instant::now() + settings.retry_timeout;
             }
             if Instant::now() >= deadline {
                 return answers;

@@ -89,23 +89,31 @@ async fn answer<Q: ReadRequest>(
     };
     let mailboxes = mailboxes?.into_iter().zip(&questions).map(or_unsettled).collect();
     let reached = Instant::now();
-    let (mut answers, questions, room) = read_all(&node, at, mailboxes, questions).await;
+    let (mut answers, questions, mut room) = read_all(&node, at, mailboxes, questions).await;
     metrics::histogram!("silt_delta_answer_seconds", "method" => Q::METHOD).record(reached.elapsed());
 
     // The live tablets refuse a snapshot that is too old. If it is pinned, rehydrated ones can answer instead.
-    let refused = answers.iter_mut().zip(questions).filter(|(answer, _)| Q::MAY_REHYDRATE && answer.is_err());
-    let (refusals, questions): (Vec<_>, Vec<_>) = refused.unzip();
-    let tablets = Vec::from_iter(questions.iter().map(|(tablet, _)| *tablet));
-    let mut room = room.filter(|_| tablets.is_empty());
-    if !tablets.is_empty()
-        && let Some(mailboxes) = node.rehydrate(at, may_replay, &tablets).await
-    {
-        let rehydrated;
-        (rehydrated, _, room) = read_all(&node, at, mailboxes, questions).await;
-        refusals.into_iter().zip(rehydrated).for_each(|(refusal, answer)| *refusal = answer);
+    if Q::MAY_REHYDRATE && answers.iter().any(Result::is_err) {
+        drop(room);
+        room = ask_rehydrated(&node, Ask { at, may_replay, questions }, &mut answers).await;
     }
     room.into_iter().flatten().for_each(keep_until_sent);
     Ok(answers)
+}
+
+/// Replaces each refusal, if the snapshot can be rehydrated. It returns the room that any rows have been given.
+async fn ask_rehydrated<Q: ReadRequest>(
+    node: &DeltaState,
+    Ask { at, may_replay, questions }: Ask<Q>,
+    answers: &mut [Result<Q::Answer>],
+) -> Option<RoomToSend> {
+    let refused = answers.iter_mut().zip(questions).filter(|(answer, _)| answer.is_err());
+    let (refusals, questions): (Vec<_>, Vec<_>) = refused.unzip();
+    let tablets = Vec::from_iter(questions.iter().map(|(tablet, _)| *tablet));
+    let mailboxes = node.rehydrate(at, may_replay, &tablets).await?;
+    let (rehydrated, _, room) = read_all(node, at, mailboxes, questions).await;
+    refusals.into_iter().zip(rehydrated).for_each(|(refusal, answer)| *refusal = answer);
+    room
 }
 
 /// It hands the questions back, with the room that any rows have been given.
@@ -140,11 +148,17 @@ async fn read_all<Q: ReadRequest>(
     (answers, questions, Some(node.replies.room_to_send(turn, sent_bytes).await))
 }
 
-/// One query may ask this of every tablet. So those of an old snapshot are not rehydrated, but counted from its manifest.
+/// One query may ask this of every tablet. So those of a saved snapshot are not rehydrated, but counted from its manifest.
 async fn stats(node: Arc<DeltaState>, ask: Ask<Stats>) -> Result<Vec<Result<TabletStats>>> {
     let (at, tablets) = (ask.at, Vec::from_iter(ask.questions.iter().map(|(tablet, _)| *tablet)));
+    let (may_replay, questions) = (ask.may_replay, ask.questions.clone());
     let mut answers = answer(node.clone(), ask).await?;
-    let Some(saved) = node.rehydrations.saved_at(at).filter(|_| answers.iter().any(Result::is_err)) else {
+    if answers.iter().all(Result::is_ok) {
+        return Ok(answers);
+    }
+    let Some(saved) = node.rehydrations.saved_at(at) else {
+        // A pin that is not yet saved has no manifest.
+        ask_rehydrated(&node, Ask { at, may_replay, questions }, &mut answers).await;
         return Ok(answers);
     };
     let Ok(bytes) = node.while_store_answers(node.store.get(&saved.manifest)).await else { return Ok(answers) };
@@ -285,7 +299,7 @@ impl ReadRequest for GetChanges {
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
         let found = mailbox.read(|tablet| tablet.changes(at, self))?;
-        found.map(|found| mailbox.check_disk(found.load())).transpose()
+        found.map_or(Ok(None), |found| mailbox.check_disk(found.load()))
     }
 }
 

@@ -10,6 +10,7 @@
 use std::iter::repeat_n;
 
 use silt_core::{Column, ColumnType, Error, Lsn, Position, Result};
+use silt_part::vector::Values;
 use silt_part::{Vector, VectorBuilder};
 
 use super::DeltaTablet;
@@ -112,7 +113,6 @@ impl FoundChanges {
             born.push(match chunk.index_of(column.id) {
                 Some(index) => (chunk.slice(index, rows.clone()), chunk.column_types[index].1),
                 None => {
-                    self.copied_bytes += (rows.len() * column.backfill.as_datum().length_bytes()) as u64;
                     let backfill = Vector::constant(column.ty.class(), column.backfill.as_datum(), rows.len());
                     (Slice::Copied(backfill), column.ty)
                 }
@@ -150,15 +150,22 @@ impl FoundChanges {
         }
     }
 
-    pub fn load(self) -> Result<TabletChanges> {
+    /// Returns `None` if the changes prove too large.
+    pub fn load(mut self) -> Result<Option<TabletChanges>> {
         let stamps = [self.born, self.died].concat();
-        let encode = |FoundColumn { column, born, died }| {
+        let mut columns = Vec::new();
+        for FoundColumn { column, born, died } in self.columns.into_iter().filter(|_| !stamps.is_empty()) {
             let born = born.into_iter().map(|(slice, written_as)| Ok(Slice::load(slice)?.widen(written_as, &column)));
             let mut vectors = born.collect::<Result<Vec<_>>>()?;
+            // Joined to other rows, a dictionary may have its words spelled out.
+            let dictionaries = vectors.iter().filter(|vector| matches!(vector.values(), Values::Dictionary { .. }));
+            self.copied_bytes += dictionaries.flat_map(Vector::iter).map(|it| it.length_bytes() as u64).sum::<u64>();
+            if self.copied_bytes > MAX_BYTES {
+                return Ok(None);
+            }
             vectors.extend((!died.is_empty()).then(|| died.finish()));
-            Ok(Vector::concat(&Vec::from_iter(&vectors)).to_bytes())
-        };
-        let columns = self.columns.into_iter().filter(|_| !stamps.is_empty()).map(encode).collect::<Result<_>>()?;
-        Ok(TabletChanges { stamps, columns, elsewhere: self.elsewhere })
+            columns.push(Vector::concat(&Vec::from_iter(&vectors)).to_bytes());
+        }
+        Ok(Some(TabletChanges { stamps, columns, elsewhere: self.elsewhere }))
     }
 }

@@ -549,8 +549,10 @@ fn changes_are_too_many_once_their_copies_of_a_default_or_a_word_are_too_large()
     for column in &schema.columns[1..] {
         let question =
             crate::messages::GetChanges { after: Lsn(3), columns: [(column.id, Text)].into(), max_rows: 1000 };
-        let stamps = |until| Some(tablet.changes(Lsn(until), &question).unwrap()?.load().unwrap().stamps.len());
+        let stamps = |until| Some(tablet.changes(Lsn(until), &question).unwrap()?.load().unwrap()?.stamps.len());
         assert_eq!([4, 5].map(stamps), [Some(10), None], "{}", column.name);
+        let births = crate::messages::GetChanges { after: Lsn(1), ..question };
+        assert!(tablet.changes(Lsn(3), &births).unwrap().unwrap().load().unwrap().is_none(), "{}", column.name);
     }
 }
 

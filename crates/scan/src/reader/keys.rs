@@ -15,6 +15,7 @@ use silt_host::stall::waiting_for;
 use silt_host::{ByteBudget, Reservation};
 use silt_part::BLOCK_ROWS;
 
+use super::outages::tablets_of;
 use super::{BlockRows, Part, ReadContext, ReadCounters, ReadSnapshot, TableReader};
 
 /// How many blocks are read concurrently. A block with all its columns can be tens of megabytes.
@@ -63,7 +64,8 @@ impl TableReader {
         fn are_some<T>(found: Vec<Option<T>>) -> Vec<bool> {
             found.iter().map(Option::is_some).collect()
         }
-        let located = self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn()).map_ok(are_some);
+        let locate = || self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn());
+        let located = self.despite_outage(snapshot.lsn(), tablets_of(table), locate).map_ok(are_some);
         let found = Box::pin(self.or_peek(keys, located, || self.peek(snapshot, table, keys).map_ok(are_some).boxed()));
         waiting_for(|| format!("the key index of table {}", table.name), found).await
     }
@@ -75,7 +77,9 @@ impl TableReader {
         table: TableId,
         keys: &[Bytes],
     ) -> Result<Vec<Option<i64>>> {
-        self.0.delta.deleted_versions(&snapshot.catalog_for_delta(), table, keys, snapshot.lsn()).await
+        let (table, catalog) = (snapshot.table(table)?, snapshot.catalog_for_delta());
+        let ask = || self.0.delta.deleted_versions(&catalog, table.id, keys, snapshot.lsn());
+        self.despite_outage(snapshot.lsn(), tablets_of(table), ask).await
     }
 
     /// Finds the part and position of each key's live row. Keys that have no live row are left out.
@@ -91,7 +95,7 @@ impl TableReader {
         keys: &[Bytes],
     ) -> Result<Vec<LocatedKeys>> {
         let catalog = snapshot.catalog_for_delta();
-        let located = async {
+        let locate = || async {
             match keys {
                 [key] => {
                     Ok(vec![self.0.key_batches.locate(&self.0.delta, &catalog, table, key, snapshot.lsn()).await?])
@@ -99,6 +103,7 @@ impl TableReader {
                 _ => Box::pin(self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn())).await,
             }
         };
+        let located = self.despite_outage(snapshot.lsn(), tablets_of(table), locate);
         let located = waiting_for(|| format!("the key index of table {}", table.name), located);
         let (locations, view) = try_join(located, self.describe(snapshot, table, &[])).await?;
         let mut by_part = BTreeMap::<PartId, Vec<_>>::new();

@@ -42,6 +42,7 @@ mod holders;
 mod in_flight;
 mod key_batches;
 mod keys;
+mod outages;
 mod pages;
 mod parts;
 mod peeks;
@@ -259,7 +260,8 @@ impl TableReader {
     /// Lists the table's parts at the snapshot. Chunks come with minimum and maximum values for at least the `bounded`
     /// columns.
     pub async fn describe(&self, snapshot: &ReadSnapshot, table: &Table, bounded: &[ColumnId]) -> Result<TableView> {
-        self.0.listings.describe(self, snapshot, table, bounded).await
+        let describe = || self.0.listings.describe(self, snapshot, table, bounded);
+        self.despite_outage(snapshot.lsn(), outages::tablets_of(table), describe).await
     }
 
     /// Notes that a query is about to scan the table, and starts to list the one that its transaction is likely to

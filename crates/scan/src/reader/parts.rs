@@ -267,17 +267,9 @@ impl PartListings {
         table: &Table,
         bounded: &[ColumnId],
     ) -> Result<TableView> {
-        loop {
-            let PartListing { at, tablets, trees, views, .. } = self.find_or_ask(reader, snapshot, table, bounded);
-            match waiting_for(|| format!("the list of parts of table {}", table.name), views.wait()).await {
-                // The request was another snapshot's, which does not wait for replicas as this one does.
-                Err(error) if error.is_retry() && at != snapshot.lsn() && snapshot.is_durable() => {}
-                views => {
-                    let sort_column = table.schema.order_by.first().copied();
-                    return Ok(TableView { tablets, trees, sort_column, views: views? });
-                }
-            }
-        }
+        let PartListing { tablets, trees, views, .. } = self.find_or_ask(reader, snapshot, table, bounded);
+        let views = waiting_for(|| format!("the list of parts of table {}", table.name), views.wait()).await?;
+        Ok(TableView { tablets, trees, sort_column: table.schema.order_by.first().copied(), views })
     }
 
     /// Starts a listing that nobody is waiting for yet, with the bounds that the last one had.

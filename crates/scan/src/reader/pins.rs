@@ -130,10 +130,6 @@ impl ReadSnapshot {
         Arc::new(Catalog { tables: self.catalog().tables.clone(), ..Catalog::clone(&log.latest().catalog) })
     }
 
-    pub(super) fn is_durable(&self) -> bool {
-        self.0.logged.get().is_some_and(|(pin, _)| pin.is_some())
-    }
-
     /// Notes that a table is being read. Returns the first one that was, unless this is the first call.
     pub(super) fn note_read(&self, table: TableId) -> Option<TableId> {
         self.0.first_table.set(table).err().and(self.0.first_table.get().copied())

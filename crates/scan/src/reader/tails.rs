@@ -75,12 +75,14 @@ impl ReadContext {
             let gaps = gaps.into_iter().map(|gap| (ids[gap.want].clone(), gap.before)).collect();
             self.clone().extend(Vec::new(), TombstoneUse::Usual, gaps)
         };
-        self.reader.0.prefixes.get(&keys, fill).await
+        let tablets = || ids.iter().map(|(block, _)| block.part.tablet).collect();
+        self.reader.despite_outage(self.at, tablets, || self.reader.0.prefixes.get(&keys, fill)).await
     }
 
     /// Fetches each range of rows of a chunk's column from the delta, without caching it.
     pub(super) async fn fetch_rows(&self, ranges: Vec<ColumnRange>) -> Result<Vec<Vector>> {
-        Ok(self.fetch_tails(&[], &ranges).await?.1)
+        let tablets = || ranges.iter().map(|(part, ..)| part.tablet).collect();
+        Ok(self.reader.despite_outage(self.at, tablets, || self.fetch_tails(&[], &ranges)).await?.1)
     }
 
     /// Brings the tombstones of each part up to this snapshot, for whichever of its blocks this node keeps.
@@ -172,7 +174,9 @@ impl ReadContext {
             let values = parts.iter().copied().map(growing_tombstones).chain(vectors.iter().map(growing_vector));
             self.reader.wait_for_turn_or_round(self.at, values, &keys, &shortfalls).await;
         }
-        let kept = prefixes.get_on(is_brief.then_some(&self.reader.0.network), &keys, fill).await?;
+        let get = || prefixes.get_on(is_brief.then_some(&self.reader.0.network), &keys, fill);
+        let all_parts = || parts.iter().copied().chain(vectors.iter().map(|(block, _)| &block.part));
+        let kept = self.reader.despite_outage(self.at, || all_parts().map(|part| part.tablet).collect(), get).await?;
         Ok(kept.into_iter().zip(parts).map(|(kept, part)| kept.into_tombstones().first(part.dead)).collect())
     }
 

@@ -1,0 +1,42 @@
+//! Lets a durably pinned snapshot outlast an outage of all of a tablet's replicas, since an error would end its transaction.
+//!
+//! A request to the delta gives up after a few seconds, whoever made it. Other queries may share it, and it may hold memory that
+//! others are queueing for. So the wait is each reader's own, outside any such request: it pauses, and then begins again.
+
+use std::time::Duration;
+
+use silt_core::catalog::Table;
+use silt_core::{Lsn, Result, TabletId};
+use tokio::time::{Instant, sleep};
+
+use super::TableReader;
+
+const PAUSE: Duration = Duration::from_millis(100);
+
+impl TableReader {
+    /// Runs `read` again for as long as the delta's client [says to wait](silt_delta::DeltaClient::should_wait_for) for its tablets.
+    pub(super) async fn despite_outage<T, F: Future<Output = Result<T>>>(
+        &self,
+        at: Lsn,
+        tablets: impl Fn() -> Vec<TabletId>,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut first_failure = None;
+        loop {
+            match read().await {
+                Err(error) if error.is_retry() => {
+                    let waited = first_failure.get_or_insert_with(Instant::now).elapsed();
+                    if !self.0.delta.should_wait_for(&tablets(), at, waited) {
+                        return Err(error);
+                    }
+                }
+                outcome => return outcome,
+            }
+            Box::pin(sleep(PAUSE)).await;
+        }
+    }
+}
+
+pub(super) fn tablets_of(table: &Table) -> impl Fn() -> Vec<TabletId> {
+    || table.tablets.values().copied().collect()
+}
