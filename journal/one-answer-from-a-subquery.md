@@ -10,7 +10,7 @@ Each copy ran its subqueries again, and a limit, a window or `random()` then gav
 
 | option | why, or why not |
 |---|---|
-| Start over in place of a recheck | It costs nothing without a conflict. But it does nothing for batches, and numbering a busy table would lock it. |
+| **Start over in place of a recheck** | It costs nothing without a conflict, but numbering a busy table can lock it. It does nothing for batches. |
 | Rewrite each subquery as a `WITH` | The text does not say what is correlated, nor what is inside a view. |
 | Know a subquery by its text | Two `(SELECT gen_random_uuid())` must differ. |
 | Know it by its place in the text | This was the first design. Passes that rewrite the syntax bring places of their own, and a tag would have to survive them all. |
@@ -22,8 +22,9 @@ A recheck also ran its query for each batch of conflicting rows, which with long
 
 ## What it costs
 
-Only a subquery that may give other rows is kept, and only in a query that may run again. It is then computed whole and first, on the coordinator, with its rows on disk beyond 16 MiB.
-So an outer condition no longer narrows a view that has a window or a sum of floats. This was not timed.
+The first version kept such subqueries for rechecks too. A kept subquery is computed whole and first, on the coordinator, so an outer condition no longer narrowed a view that has a window or a sum of floats.
+[An attack](bugs/aw-1-a-write-computes-what-it-does-not-need.md) showed that this made everyday updates fail on rows that they never needed, and a write by key twenty times slower. So only statements of several batches keep them, and those still pay that.
+Any other pays nothing unless it meets a conflict that needs its query again. It then starts over, and if it keeps losing, others wait for all of its length.
 
-At first an error in such a subquery was raised even if no row needed its value, as in `coalesce(s, (SELECT v::int … LIMIT 1))`. A comparison of about 190 forms with PostgreSQL showed that.
+At first an error in a kept subquery was raised even if no row needed its value, as in `coalesce(s, (SELECT v::int … LIMIT 1))`. A comparison of about 190 forms with PostgreSQL showed that.
 The error is now kept in place of the rows, and raised by whoever reads them.

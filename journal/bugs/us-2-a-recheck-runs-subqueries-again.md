@@ -4,8 +4,8 @@
 
 **Cause.** A recheck ran the whole query again for the changed rows, and ties fell otherwise.
 
-**Fix.** Subqueries and views that need not give the same rows twice are [kept](../one-answer-from-a-subquery.md) for the rechecks.
+**Fix.** If a subquery or a view need not give the same rows twice, the statement [starts over](../one-answer-from-a-subquery.md) in place of such a recheck.
 
-**Cost.** Those are computed whole and held on the coordinator, even if no conflict follows.
+**Cost.** If it keeps losing, the other writers wait for all of its length.
 
 **Test.** `a_recheck_has_the_answers_of_the_first_run` in `tests/bugs/writes/single_answers.py`.

@@ -4,6 +4,7 @@
 //! batch of rows. Yet it has one `statement_timestamp`, and computes each query of its `WITH` once, and each subquery.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use chrono::{DateTime, Utc};
@@ -19,6 +20,7 @@ pub struct StatementValues {
     keeps_common_tables: bool,
     /// The `WITH` queries and subqueries that need not give the same rows twice, by name.
     kept: Mutex<BTreeMap<String, Arc<Materialized>>>,
+    has_unkept_subquery: AtomicBool,
 }
 
 impl StatementValues {
@@ -33,6 +35,15 @@ impl StatementValues {
 
     pub fn keeps_common_tables(&self) -> bool {
         self.keeps_common_tables
+    }
+
+    pub fn note_unkept_subquery(&self) {
+        self.has_unkept_subquery.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether it has chosen rows by a subquery that may answer otherwise next time. That query cannot then run again for only some rows.
+    pub fn has_unkept_subquery(&self) -> bool {
+        self.has_unkept_subquery.load(Ordering::Relaxed)
     }
 
     /// The rows that an earlier query has computed under this name, or else `planned`, which later ones will then be given.

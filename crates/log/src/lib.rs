@@ -31,7 +31,9 @@ pub mod transaction;
 
 pub use self::access::{AccessDdl, PUBLIC, RoleOption};
 pub use self::bounds::check_backfill;
-pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, RecentEnds, Stager, TableLock, TaskWorkers};
+pub use self::client::{
+    DurablePin, Incoming, LogClient, OpenLoad, RecentEnds, SearchExtent, Stager, TableLock, TaskWorkers,
+};
 pub use self::commit_delay::CommitDelay;
 pub use self::ddl::{
     Adoption, AdoptionKind, Alteration, CounterDdl, Ddl, NamingDdl, Premise, SequenceDdl, counter_gone, open_load,

@@ -25,7 +25,6 @@ pub mod generated_keys;
 mod in_flight;
 pub mod jsonb_keys;
 pub mod overlay;
-pub mod overtaking;
 pub mod partial_update;
 mod pipeline;
 pub mod read_ahead;

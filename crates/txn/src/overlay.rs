@@ -14,7 +14,7 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::{Column as Name, JoinType, ScalarValue};
 use datafusion::datasource::{MemTable, ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
 use silt_core::error::SqlState;
@@ -154,20 +154,6 @@ impl<'a> Overlay<'a> {
     /// Whether the snapshot has the table, and its rows there still count.
     pub(crate) fn has_stored(&self, table: TableId, snapshot: &ReadSnapshot) -> bool {
         self.keeps_stored(table) && snapshot.catalog().tables.contains_key(&table)
-    }
-
-    /// Those of these keys whose stored rows the first `steps` have replaced whole, or deleted.
-    pub(crate) async fn replaced(&self, steps: usize, table: TableId, keys: &KeySelection) -> Result<HashSet<KeyHash>> {
-        let mut replaced = HashSet::new();
-        for write in self.own(steps, table).touching(keys).writes {
-            for buffered in &write.batches {
-                for change in write.load(buffered, keys, &self.resources.host.cores).await?.iter() {
-                    let (hash, change) = change?;
-                    replaced.extend((!matches!(change.action, Action::Merge { .. })).then_some(hash));
-                }
-            }
-        }
-        Ok(replaced)
     }
 
     /// The rows of these keys after the first `steps`, in the schema of `table`.

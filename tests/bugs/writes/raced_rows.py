@@ -2,6 +2,8 @@
 
 from gates import GatedCluster
 from harness import Cluster, case, lasting, outcome, sharing_case
+from overload import metric
+from storage import ALLOW, Bucket
 from writes import run, sessions
 
 REPEATABLE = "BEGIN ISOLATION LEVEL REPEATABLE READ"
@@ -72,6 +74,15 @@ def a_lone_upsert_decides_again_the_rows_that_it_skipped():
         assert seen == ("INSERT 0 1", [(1, 1), (2, 0), (3, 3)]), f"DO NOTHING saw half of a transaction: {seen}"
 
 
+@case
+def do_nothing_does_not_start_over_for_a_row_that_it_left_alone():
+    with GatedCluster() as cluster:
+        insert = "INSERT INTO t SELECT i, 0 FROM generate_series(1, 3) i WHERE GATE ON CONFLICT DO NOTHING RETURNING k"
+        seen = raced(cluster, PRICES, insert, "INSERT INTO t VALUES (1, 7)")
+        conflicts = metric(cluster.nodes("query")[0], "silt_txn_conflicts_total")
+        assert (seen, conflicts) == (([(3,)], [(1, 7), (2, 2), (3, 0)]), 0), f"it gave {seen} after {conflicts} conflicts"
+
+
 @sharing_case
 def a_block_fails_if_another_writes_a_row_that_its_upsert_skipped():
     for key, due in (1, "40001"), (3, "COMMIT"):
@@ -109,13 +120,15 @@ def a_block_reads_nothing_through_a_write_that_another_has_overtaken():
 
 def only_real_writes_conflict(cluster):
     guard = "UPDATE t SET n = n WHERE k = 1"
+    mutex = "INSERT INTO t VALUES (7, 0, 1) ON CONFLICT DO NOTHING; DELETE FROM t WHERE k = 7"
     due = [
         ([guard], guard, "40001"),
         ([guard], "UPDATE t SET n = n + 1; UPDATE t SET n = n - 1", "40001"),
         ([guard], "DELETE FROM t WHERE k = 1; INSERT INTO t VALUES (1, 0, 5)", "40001"),
         ([guard], "UPDATE t SET n = n WHERE k = 2", "COMMIT"),
         ([guard], "INSERT INTO t VALUES (1, 9, 4)", "COMMIT"),
-        (["INSERT INTO t VALUES (1, 3, 5)", guard], guard, "COMMIT"),
+        (["INSERT INTO t VALUES (1, 0, 5)", guard], guard, "40001"),
+        ([mutex], mutex, "40001"),
     ]
     for begin in "BEGIN", REPEATABLE:
         for own, others, done in due:
@@ -170,3 +183,39 @@ def a_write_of_the_same_bytes_is_a_conflict_after_its_entry_is_gone():
             assert run(other, "INSERT INTO t SELECT i, 0 FROM generate_series(10, 20000) i", "CREATE SNAPSHOT s", "DROP SNAPSHOT s")
         done = outcome(client, "COMMIT")
         assert done == "40001", f"both updated the row, and the second got {done}"
+
+
+@case
+def a_block_searches_no_entry_twice_for_its_statements():
+    with Cluster(*FORGETFUL) as cluster:
+        client, other = sessions(cluster, "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t SELECT generate_series(1, 50), 0")
+        assert run(client, "BEGIN", "UPDATE t SET n = 1") and run(other, "INSERT INTO t SELECT generate_series(100, 300), 0")
+        assert run(client, *(f"UPDATE t SET n = n + 1 WHERE k = {key}" for key in range(1, 51)), "COMMIT")
+        searches = sum(metric(node, "silt_txn_log_searches_total") for node in cluster.nodes("query"))
+        assert searches < 5, f"50 updates by key searched the log {searches:.0f} times"
+
+
+GUARDED = "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0)"
+
+
+@case
+def an_appending_load_hides_no_write_of_the_same_bytes():
+    with Bucket() as bucket, Cluster(*ALLOW, "--set=fold.checkpoint_interval=2s") as cluster:
+        bucket.put("in/a", b"100,0\n")
+        client, other = sessions(cluster, GUARDED)
+        assert run(client, "CHECKPOINT", "BEGIN", "UPDATE t SET n = n")
+        assert run(other, "UPDATE t SET n = n", "COPY t FROM 's3://data/in' (FORMAT csv, APPEND)")
+        done = outcome(client, "COMMIT")
+        assert done == "40001", f"both updated the row, and the second got {done}"
+
+
+@case
+def a_late_read_does_not_forgive_a_write_that_the_log_still_remembers():
+    """Only the state machine remembers it, and only a commit asks that."""
+    with Cluster("--set=log.key_history=0s", "--set=log.retention_bytes=1") as cluster:
+        client, other = sessions(cluster, GUARDED + "; CREATE TABLE u (k INT PRIMARY KEY)")
+        assert run(client, "BEGIN", "UPDATE t SET n = n") and run(other, "UPDATE t SET n = n")
+        for _ in range(3):
+            assert run(other, "INSERT INTO u SELECT generate_series(1, 20000)", "CREATE SNAPSHOT s", "DROP SNAPSHOT s")
+        done = outcome(client, "SELECT * FROM t"), outcome(client, "COMMIT")
+        assert "40001" in done, f"both updated the row, and the second got {done}"

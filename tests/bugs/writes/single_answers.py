@@ -1,7 +1,7 @@
 """A write has one answer from each subquery that does not refer to its rows, in every clause, batch and recheck."""
 
 from gates import GatedCluster
-from harness import Cluster, case, lasting, outcome, sharing_case
+from harness import Cluster, at_the_end, case, lasting, outcome, sharing_case
 from raced_rows import raced
 from writes import sessions
 
@@ -52,6 +52,8 @@ def every_batch_has_the_answers_of_the_first():
         returned = set(outcome(client, f"{upsert} {STAMPS} RETURNING a, (SELECT gen_random_uuid())"))
         assert outcome(client, STAMPED) == [(1, 1, 0)], f"two subqueries of DO UPDATE gave {outcome(client, STAMPED)}"
         assert len(returned) == 1 and len(set(returned.pop())) == 2, "the subquery of RETURNING did not have one value of its own"
+        tag = outcome(client, f"{upsert} n = (SELECT e FROM (SELECT ARRAY[k] AS ks FROM t) o, unnest(o.ks) e ORDER BY e LIMIT 1)")
+        assert tag == "INSERT 0 2000", f"a subquery with a lateral item gave {tag}"
         for condition in WINNERS:
             for _ in range(3):
                 tag = outcome(client, f"{upsert} n = 1 WHERE {condition}")
@@ -70,12 +72,26 @@ def a_key_of_distinct_on_is_the_value_that_is_selected():
                 assert [row[0] for row in rows] == [False, True], f"DISTINCT ON ({key}) gave {rows}"
 
 
-@sharing_case
+@case
 def a_kept_subquery_fails_only_if_a_row_needs_it():
-    [client] = sessions(lasting(Cluster), SETUP, count=1)
+    [client] = sessions(at_the_end.enter_context(Cluster("--set=txn.batch_bytes=5000")), SETUP, count=1)
     failing = "(SELECT k / (n - 100) FROM t LIMIT 1)"
-    for statement in "UPDATE t SET n = {}", "INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET n = {}":
+    for statement in "UPDATE t SET n = {}", "INSERT INTO t SELECT generate_series(1, 2000) ON CONFLICT (k) DO UPDATE SET n = {}":
         for value, due in (f"coalesce(t.n, {failing})", False), (f"coalesce(nullif(t.n, 100), {failing})", True), (f"(t.k IN {failing})::int", True):
             seen = outcome(client, statement.format(value))
             assert (seen == "22012") == due and seen[0] in "2UI", f"{statement.format(value)} gave {seen}"
     assert outcome(client, COUNTS) == [(100, 2000)], "a statement that failed has written"
+
+
+@sharing_case
+def a_write_of_one_query_computes_only_the_rows_of_a_view_that_it_needs():
+    sales = "CREATE TABLE sales (k INT, amount FLOAT8, units INT); INSERT INTO sales VALUES (1, 10, 2), (2, 6, 0)"
+    price = "CREATE VIEW price AS SELECT k, sum(amount) / sum(units) AS each FROM sales GROUP BY k"
+    [client] = sessions(lasting(Cluster), f"{SETUP}; {sales}; {price}", count=1)
+    due = {
+        "UPDATE t SET n = p.each FROM price p WHERE p.k = t.k AND t.k = 1": "UPDATE 1",
+        "DELETE FROM t WHERE k = 9 AND EXISTS (SELECT 1 / units FROM sales LIMIT 5)": "DELETE 1",
+        "INSERT INTO t VALUES (1) ON CONFLICT (k) DO UPDATE SET n = 0 WHERE EXISTS (SELECT 1 / units FROM sales LIMIT 5)": "INSERT 0 1",
+    }
+    seen = {statement: outcome(client, statement) for statement in due}
+    assert seen == due, f"one product has no units, and they gave {seen}"

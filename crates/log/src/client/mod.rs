@@ -57,6 +57,7 @@ use self::loads::HeldLoads;
 pub use self::loads::OpenLoad;
 use self::mirrors::HeldMirrors;
 pub use self::recent_ends::RecentEnds;
+pub use self::search::SearchExtent;
 pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;

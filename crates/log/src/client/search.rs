@@ -27,6 +27,16 @@ use crate::{Feed, Step};
 const MAX_KEYS: usize = 16 << 20;
 const MAX_KEYS_IN_REQUEST: usize = 1 << 20;
 
+/// How much of a table's writes a search has seen.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SearchExtent {
+    Everything,
+    /// The table was also truncated or bulk loaded, and no entry has those keys.
+    ChangesByKey,
+    /// The entries are gone, or there are too many keys.
+    Unknown,
+}
+
 impl LogClient {
     /// Those of these keys that were written after `after`, up to `through`. Returns `None` if the leader cannot tell.
     pub async fn keys_written_lately(
@@ -67,12 +77,13 @@ impl LogClient {
             written.extend(hashes);
             written.len()
         };
-        Ok(self.search_writes(table, earlier, since, until, pick, keep).await?.then_some(written))
+        let extent = self.search_writes(table, earlier, since, until, pick, keep).await?;
+        Ok((extent == SearchExtent::Everything).then_some(written))
     }
 
     /// Goes through a table's writes after `since`, at least up to `until`. `pick` copies out what is wanted of a batch. `keep` is
     /// given that in the order of the commits, with the commit's LSN and its void keys, and returns how many keys it now holds. It may be
-    /// given the first writes twice. Returns false where [`Self::keys_written`] returns `None`.
+    /// given the first writes twice.
     pub async fn search_writes<T>(
         &self,
         table: TableId,
@@ -81,21 +92,24 @@ impl LogClient {
         until: Lsn,
         pick: impl Fn(&Batch) -> Result<Vec<T>>,
         mut keep: impl FnMut(Lsn, Vec<T>, &[Bytes]) -> usize,
-    ) -> Result<bool> {
+    ) -> Result<SearchExtent> {
         let checkpoint_of = |catalog: &Catalog| Some(catalog.checkpoint.as_ref()?.lsn).filter(|&lsn| lsn <= since);
         let checkpoint_lsn = checkpoint_of(&self.latest().catalog).or(checkpoint_of(earlier)).unwrap_or(Lsn::ZERO);
         let mut kept = 0;
+        let mut extent = SearchExtent::Everything;
         let mut stagings = BTreeMap::<_, Vec<T>>::new();
         let mut after = since;
         let mut has_restarted = false;
         'search: while after < until {
-            let Feed::Records { records, through, .. } = self.follow(after).await? else { return Ok(false) };
+            let Feed::Records { records, through, .. } = self.follow(after).await? else {
+                return Ok(SearchExtent::Unknown);
+            };
             for (lsn, step) in records.iter().flat_map(|record| record.steps.iter().map(|step| (record.lsn, step))) {
                 let is_wanted = |changed: &TableId| *changed == table && lsn > since;
                 match step {
                     Step::Write(batch) if is_wanted(&batch.table) => kept = keep(lsn, pick(batch)?, &[]),
                     Step::Edit(Edit::TruncateTable { table } | Edit::CommitLoad { table, .. }) if is_wanted(table) => {
-                        return Ok(false);
+                        extent = SearchExtent::ChangesByKey;
                     }
                     Step::CommitStaged { table, .. } if is_wanted(table) && !has_restarted => {
                         after = checkpoint_lsn;
@@ -113,10 +127,10 @@ impl LogClient {
                 }
             }
             if kept + stagings.values().map(Vec::len).sum::<usize>() > MAX_KEYS {
-                return Ok(false);
+                return Ok(SearchExtent::Unknown);
             }
             after = through;
         }
-        Ok(true)
+        Ok(extent)
     }
 }

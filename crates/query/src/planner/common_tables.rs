@@ -64,13 +64,13 @@ pub(super) fn mark(
     Ok(marked.data)
 }
 
-/// Marks the subqueries, derived tables and views of a query that its write may run again, for another batch of rows or after a
-/// conflict. Each that refers to no outer query and is not repeatable then has its rows kept. So has each such part of a correlated one.
+/// Marks the subqueries, derived tables and views of a query that its write runs again for each batch of rows.
+/// Each that refers to no outer query and is not repeatable then has its rows kept. So has each such part of a correlated one.
 ///
-/// They go by their order in the plan. A later run has the same ones, or lacks the last of them with its `WHERE`.
-pub(super) fn mark_subqueries(plan: LogicalPlan, query: &str) -> Result<LogicalPlan> {
+/// They go by their order in the plan. It is the same in every run.
+pub(super) fn mark_subqueries(plan: LogicalPlan, query: &str) -> Result<Transformed<LogicalPlan>> {
     let mut count = 0;
-    let marked = plan.transform_down_throughout(|mut node| {
+    plan.transform_down_throughout(|mut node| {
         if is_kept_for_statement(&node) {
             return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
         }
@@ -91,10 +91,13 @@ pub(super) fn mark_subqueries(plan: LogicalPlan, query: &str) -> Result<LogicalP
             // The mark may gain the keys of a sort, which its reader must not see.
             let columns = marked.schema().columns();
             *rows = Arc::new(LogicalPlanBuilder::from(marked).project(columns)?.build()?);
+            // DataFusion lists those of its own lateral items too.
+            if let LogicalPlan::Subquery(subquery) = &mut node {
+                subquery.outer_ref_columns.clear();
+            }
         }
         Ok(Transformed::new(node, is_kept, TreeNodeRecursion::Jump))
-    })?;
-    Ok(marked.data)
+    })
 }
 
 /// A key of `DISTINCT ON` is copied to the sort and to the select list. If it has a subquery that is not repeatable, this computes it

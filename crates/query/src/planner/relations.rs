@@ -355,10 +355,16 @@ impl<'a> Relations<'a> {
         }
         let is_shared = !is_view && self.statement.keeps_common_tables();
         let plan = common_tables::mark(plan, &declared, is_shared, &self.numbers).map_err(from_datafusion)?;
-        match self.settings.rerun_as.filter(|_| !is_view) {
-            Some(query) => common_tables::mark_subqueries(plan, query).map_err(from_datafusion),
-            None => Ok(plan),
+        if let Some(query) = self.settings.rerun_as.filter(|_| !is_view) {
+            return common_tables::mark_subqueries(plan, query).map(|marked| marked.data).map_err(from_datafusion);
         }
+        if self.settings.chooses_rows
+            && !is_view
+            && common_tables::mark_subqueries(plan.clone(), "").map_err(from_datafusion)?.transformed
+        {
+            self.statement.note_unkept_subquery();
+        }
+        Ok(plan)
     }
 
     /// Returns what a name means. If that is a table or view of the catalog, its full name is returned too.

@@ -331,7 +331,15 @@ pub(super) async fn insert_runs(
         typed = typed_by_values(&target, update, bindings);
         refuse_second_meaning(&target, update, typed.as_ref().unwrap_or(bindings))?;
     }
-    let write = apply_on_conflict(workspace, on_conflict, write, missing, typed.as_ref().unwrap_or(bindings)).await?;
+    let write = apply_on_conflict(
+        workspace,
+        on_conflict,
+        write,
+        missing,
+        insert.returning.is_some(),
+        typed.as_ref().unwrap_or(bindings),
+    )
+    .await?;
     checks::push(workspace, write).await
 }
 

@@ -25,7 +25,7 @@ use silt_sql::walk::walk_relations;
 use silt_txn::buffer::KeySet;
 use silt_txn::overlay::RowsByKey;
 use silt_txn::partial_update::{self, cannot_insert, hint};
-use silt_txn::table_write::{self, ColumnCoverage, KeySelection, ReadBasis, TableWrite};
+use silt_txn::table_write::{self, ColumnCoverage, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::{rows, syntax};
 use silt_txn::workspace::{Redo, Workspace};
@@ -167,6 +167,7 @@ pub(super) async fn apply_on_conflict(
     on_conflict: OnConflict<'_>,
     mut proposed: TableWrite,
     missing: Option<ColumnId>,
+    has_returning: bool,
     bindings: &Bindings,
 ) -> Result<TableWrite> {
     let end = workspace.writes().len();
@@ -190,8 +191,8 @@ pub(super) async fn apply_on_conflict(
     };
     let guards_skipped = match &on_conflict {
         OnConflict::Update { has_condition, .. } => *has_condition,
-        // A repair moves some of its keys to a later snapshot, and the others must follow.
-        _ => workspace.is_lone(),
+        // A repair by key moves some of its keys to a later snapshot, and the others must follow. `RETURNING` has no such repair.
+        _ => matches!(workspace.repair_by_key(), ConflictRepair::Redo) && !has_returning,
     };
     let update = match on_conflict {
         OnConflict::Replace => {
@@ -246,6 +247,10 @@ pub(super) async fn resolve(
         let mut stored = RowsByKey::new(steps, table, &snapshot, &keys).with_versions();
         let mut changes = batch.iter();
         while let Some(present) = stored.next_piece(workspace.overlay()).await? {
+            // A kept subquery is computed whole, so a statement of only one piece does without.
+            if proposed.batches.len() > 1 || present.len() < keys.len() {
+                update.iter().for_each(PreparedUpdate::keep_subqueries);
+            }
             let mut inserts = BatchBuilder::default();
             let mut old_rows = Vec::new();
             let mut new_rows = Vec::new();
@@ -325,6 +330,9 @@ impl Redo for Resolution {
         _: &'a ReadSnapshot,
     ) -> BoxFuture<'a, Result<Option<TableWrite>>> {
         Box::pin(async move {
+            if self.update.as_ref().is_some_and(|update| !update.may_run_again()) {
+                return Ok(None);
+            }
             let keys = KeySelection::Only(conflicting.live_hashes().collect());
             resolve(workspace, self, &keys, step).await.map(Some)
         })

@@ -258,6 +258,7 @@ pub(super) async fn returned(
     let mut returned = Returned { columns: Vec::new(), batches: VecDeque::new(), memory };
     let steps = if returning.deletes { first } else { workspace.writes().len() };
     let schema = &returning.table.schema;
+    let (sharing, batches) = (bindings.rerun_as("RETURNING"), writes.iter().flat_map(|write| &write.batches).count());
     for write in &writes {
         let has_same_schema = write.table.schema.version == schema.version;
         for buffered in &write.batches {
@@ -269,6 +270,8 @@ pub(super) async fn returned(
             let mut stored = RowsByKey::new(steps, &returning.table, &scope.snapshot, &keys).with_versions();
             let mut changes = changes.iter();
             while let Some(entries) = stored.next_piece(workspace.overlay()).await? {
+                // A kept subquery is computed whole, so a statement of only one piece does without.
+                let bindings = if batches > 1 || entries.len() < keys.len() { &sharing } else { bindings };
                 // A change that a higher version overrules writes nothing, and so returns nothing.
                 let written = entries.into_iter().zip(&mut changes).filter(|(entry, change)| !entry.outranks(change));
                 let rows = written.filter_map(|(entry, change)| {
@@ -302,7 +305,7 @@ async fn add_returned(
 ) -> Result<()> {
     let mut scope = scope.clone();
     scope.substitutes.push(returning.substitute(rows)?);
-    let query = bindings.rerun_as("RETURNING").query(returning.query.clone(), &scope);
+    let query = bindings.query(returning.query.clone(), &scope);
     let mut result = workspace.resources().engine.run(query).await?;
     returned.columns = result.columns().to_vec();
     syntax::refuse(returned.columns.len() > MAX_COLUMNS, "so many columns in RETURNING")?;

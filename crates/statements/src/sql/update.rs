@@ -7,10 +7,11 @@
 //! To check some rows again, the same query runs in the same scope, with only its target replaced by those rows as
 //! they now are. So subqueries and other tables are as first read, which is PostgreSQL's `READ COMMITTED`.
 //! [`recheck`](super::recheck) spares it the parts whose result cannot have changed. A row that has been deleted is left alone,
-//! even if another has since been inserted with its key.
+//! even if another has since been inserted with its key. If a subquery need not give the same rows twice, the statement starts over instead.
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{self, Statement};
@@ -28,11 +29,11 @@ use silt_scan::reader::ReadSnapshot;
 use silt_txn::buffer::KeySet;
 use silt_txn::defaults::{self, refill};
 use silt_txn::overlay::{self, RowsByKey, Substitute};
-use silt_txn::overtaking::{self, Deleted};
 use silt_txn::table_write::{ConflictRepair, KeySelection, ReadBasis, TableWrite, keys_of};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::rows::RowWriter;
 use silt_txn::values::{assign, syntax};
+use silt_txn::workspace::overtaking::{self, Deleted};
 use silt_txn::workspace::{Redo, Workspace};
 use silt_txn::{checks, convert};
 
@@ -67,8 +68,7 @@ pub(super) struct PreparedUpdate {
     moves_keys: bool,
     /// A join can give a target row more than once. As in PostgreSQL, only one of them counts.
     joins: bool,
-    /// Whether its query may run more than once: for each batch of an `ON CONFLICT`, or for the rows that others have changed.
-    may_run_again: bool,
+    keeps_subqueries: AtomicBool,
     scope: QueryScope,
     bindings: Bindings,
     /// Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
@@ -111,12 +111,8 @@ async fn update_by_query(workspace: &mut Workspace, request: &UpdateRequest<'_>,
     run(workspace, update).await
 }
 
-fn repair_of(workspace: &Workspace, moves_keys: bool) -> ConflictRepair {
-    if moves_keys { workspace.repair_as_whole() } else { workspace.repair_by_key() }
-}
-
 async fn run(workspace: &mut Workspace, update: Arc<PreparedUpdate>) -> Result<u64> {
-    let repair = repair_of(workspace, update.moves_keys);
+    let repair = if update.moves_keys { workspace.repair_as_whole() } else { workspace.repair_by_key() };
     if let ConflictRepair::Redo = repair {
         workspace.set_redo(update.clone());
     }
@@ -201,7 +197,7 @@ pub(super) async fn prepare(
         deletes: assignments.is_none(),
         moves_keys,
         joins: !request.others.is_empty(),
-        may_run_again: request.is_given_rows || matches!(repair_of(workspace, moves_keys), ConflictRepair::Redo),
+        keeps_subqueries: AtomicBool::new(false),
         bindings: bindings.clone(),
     })
 }
@@ -254,7 +250,8 @@ async fn write_back(
     let mut old_keys = KeySet::new(&workspace.resources().budgets);
     let mut old_key = Vec::new();
     let choosing = bindings.choosing_rows();
-    let query = if update.may_run_again { choosing.rerun_as("SET") } else { choosing }.query(query, scope);
+    let is_kept = update.keeps_subqueries.load(Ordering::Relaxed);
+    let query = if is_kept { choosing.rerun_as("SET") } else { choosing }.query(query, scope);
     let mut rows = workspace.resources().engine.run(query).await?;
     while let Some(batch) = rows.try_next().await? {
         let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
@@ -320,6 +317,16 @@ async fn check_arrivals(workspace: &mut Workspace, write: &TableWrite, old_keys:
 }
 
 impl PreparedUpdate {
+    /// Makes all later runs of its query share the answers of their subqueries.
+    pub fn keep_subqueries(&self) {
+        self.keeps_subqueries.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether another run of its query is sure to have the same answers from its subqueries as the earlier ones.
+    pub fn may_run_again(&self) -> bool {
+        !self.bindings.statement.has_unkept_subquery()
+    }
+
     /// Whether a table that its subqueries or joins read has been written since.
     fn has_outdated_inputs(&self, workspace: &Workspace, now: &ReadSnapshot) -> bool {
         let mut rest = self.query.clone();
@@ -373,7 +380,7 @@ impl PreparedUpdate {
                 }
             }
             workspace.keep(redone, kept.finish(table.id, schema.version)).await?;
-            if rows.memory.bytes() >= RECHECK_BYTES as u64 {
+            if rows.memory.bytes() >= RECHECK_BYTES as u64 && self.may_run_again() {
                 self.recheck(workspace, rows, redone).await?;
             }
         }
@@ -425,6 +432,9 @@ impl Redo for PreparedUpdate {
             for buffered in &conflicting.batches {
                 let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 self.redo_batch(workspace, &batch, &rules, &deleted, first_read, (&mut redone, &mut rows)).await?;
+                if rows.memory.bytes() > 0 && !self.may_run_again() {
+                    return Ok(None);
+                }
             }
             self.recheck(workspace, &mut rows, &mut redone).await?;
             Ok(Some(redone))

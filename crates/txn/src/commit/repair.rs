@@ -9,10 +9,10 @@ use super::read_sets::ReadSets;
 use super::{Setback, stale_rows};
 use crate::checks;
 use crate::generated_keys::check_absent;
-use crate::overtaking::{self, Conflicting};
 use crate::partial_update::hint;
 use crate::table_write::{ColumnCoverage, ConflictRepair, ReadBasis};
 use crate::workspace::Workspace;
+use crate::workspace::overtaking::{self, Conflicting};
 use crate::write_set::WriteStep;
 
 /// Moves to a new snapshot, and makes every read set true as of `checked`. Returns by how much that changed the number of rows.

@@ -6,6 +6,7 @@
 mod assumed;
 mod counters;
 mod keys;
+pub mod overtaking;
 mod privileges;
 mod scopes;
 

@@ -10,11 +10,11 @@ use silt_query::{QueryScope, RowStream};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::walk::Tree;
 
-use super::Workspace;
+use super::{Workspace, overtaking};
+use crate::overlay;
 use crate::table_write::KeySelection;
 use crate::values::literal::Bindings;
 use crate::written_names::NameUse;
-use crate::{overlay, overtaking};
 
 impl Workspace {
     /// The tables that the present statement names, itself or through views.

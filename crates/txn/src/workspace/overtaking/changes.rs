@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
 use silt_core::change::{Action, Batch};
 use silt_core::{KeyHash, Lsn, Result, TableId};
-use silt_log::LogClient;
+use silt_log::{LogClient, SearchExtent};
 use silt_scan::reader::ReadSnapshot;
 
 /// Stands for a key, which can be long. The checksum tells apart the keys that have one hash.
@@ -35,14 +35,14 @@ pub(super) struct KeyChanges {
 
 pub(super) type ChangesByKey = HashMap<KeyId, KeyChanges>;
 
-/// The changes after `since`, at least up to `until`. `earlier` is from no later than `since`. Returns `None` if the log cannot tell.
+/// The changes after `since`, at least up to `until`. `earlier` is from no later than `since`.
 pub(super) async fn search(
     log: &LogClient,
     table: TableId,
     earlier: &ReadSnapshot,
     (since, until): (Lsn, Lsn),
     wants: impl Fn(&KeyHash) -> bool + Sync,
-) -> Result<Option<ChangesByKey>> {
+) -> Result<(ChangesByKey, SearchExtent)> {
     metrics::counter!("silt_txn_log_searches_total").increment(1);
     let pick = |batch: &Batch| {
         let mut picked = Vec::new();
@@ -70,5 +70,6 @@ pub(super) async fn search(
         // The search counts in hashes, and an entry takes the room of several.
         found.len() * size_of::<(KeyId, KeyChanges)>() / (2 * size_of::<KeyHash>())
     };
-    Ok(log.search_writes(table, earlier.catalog(), since, until, pick, keep).await?.then_some(found))
+    let extent = log.search_writes(table, earlier.catalog(), since, until, pick, keep).await?;
+    Ok((found, extent))
 }

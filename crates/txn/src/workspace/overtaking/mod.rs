@@ -17,13 +17,14 @@ use hashbrown::HashSet;
 use silt_core::catalog::Table;
 use silt_core::change::KeyHashes;
 use silt_core::{Error, KeyHash, Lsn, Result, TableId};
+use silt_log::SearchExtent;
 use silt_scan::reader::ReadSnapshot;
 
 use self::changes::{ChangesByKey, KeyId};
+use super::Workspace;
 use crate::buffer::Buffer;
 use crate::overlay::RowsByKey;
 use crate::table_write::{ConflictRepair, KeySelection, ReadBasis, TableWrite, keys_of};
-use crate::workspace::Workspace;
 use crate::write_set::{WriteSet, WriteStep};
 
 fn write_at(writes: &WriteSet, step: usize) -> (&TableWrite, &ReadBasis) {
@@ -80,11 +81,12 @@ impl Conflicting {
             let filter = HashFilter::of(&Vec::from_iter(writes));
             let wants = |&hash: &KeyHash| filter.passes(hash) && keys.as_ref().is_none_or(|keys| keys.contains(hash));
             let log = workspace.resources().engine.log();
-            let found = changes::search(log, *table, &earliest.snapshot, (earliest.since, *checked), wants).await?;
-            if let (None, Some(found)) = (&self.keys, &found) {
+            let (found, extent) =
+                changes::search(log, *table, &earliest.snapshot, (earliest.since, *checked), wants).await?;
+            if self.keys.is_none() && extent == SearchExtent::Everything {
                 self.keys = Some(KeySelection::Only(found.keys().map(|key| key.0).collect()));
             }
-            self.changes = Some(found);
+            self.changes = Some((extent != SearchExtent::Unknown).then_some(found));
         }
         Ok(self.changes.as_ref().and_then(Option::as_ref))
     }
@@ -122,7 +124,7 @@ impl Conflicting {
                     // A row or a delete that outranked the change then, and still does, changes nothing about its result.
                     false if before.outranks(&change) => before.row != after.row || !after.outranks(&change),
                     false => {
-                        lookalikes.extend(after.row.as_ref().map(|_| (KeyId::of(change.key), after.version)));
+                        lookalikes.push((KeyId::of(change.key), after.version));
                         before.row != after.row || after.outranks(&change)
                     }
                 };
@@ -137,18 +139,14 @@ impl Conflicting {
         Ok(false)
     }
 
-    /// Whether any of these rows, which look as they did at `since`, has been written since then. Each comes with its version.
+    /// Whether any of these keys, whose rows or lack of them look as they did at `since`, has been written since then. Each comes with its version.
     async fn was_written(
         &mut self,
         workspace: &Workspace,
         step: usize,
         since: Lsn,
-        mut rows: Vec<(KeyId, Option<i64>)>,
+        rows: Vec<(KeyId, Option<i64>)>,
     ) -> Result<bool> {
-        // A step that has read the transaction's own row does not depend on the stored one.
-        let hashes = KeySelection::Only(rows.iter().map(|(key, _)| key.0).collect());
-        let replaced = workspace.overlay().replaced(step, self.table, &hashes).await?;
-        rows.retain(|(key, _)| !replaced.contains(&key.0));
         if rows.is_empty() || since >= self.checked {
             return Ok(false);
         }
@@ -229,18 +227,20 @@ pub(crate) async fn check_standing(workspace: &mut Workspace, table: &Table, key
     let named = workspace.resources().engine.log().keys_written_lately(table.id, hashes, since, now.lsn()).await?;
     let is_named = named.is_some();
     let mut conflicting = Conflicting::new(workspace.writes(), steps.clone(), now.lsn(), named);
+    if !is_named {
+        conflicting.changes(workspace, usize::MAX).await?;
+    }
+    // A search of the entries serves all the steps' keys, and is too dear to repeat for the next statement.
+    let covered = if !is_named && conflicting.keys.is_some() { &KeySelection::All } else { keys };
     for step in steps.into_iter().rev() {
-        let (picked, _buffer) = match keys {
-            KeySelection::Only(_) if !is_named => {
-                write_at(workspace.writes(), step).0.pick(keys, workspace.resources()).await?
-            }
-            _ => conflicting.pick(workspace, step).await?,
-        };
+        let write = write_at(workspace.writes(), step).0;
+        let (picked, _buffer) = write.pick(conflicting.keys.as_ref().unwrap_or(keys), workspace.resources()).await?;
         if !picked.batches.is_empty() && conflicting.overtakes(workspace, step, &picked).await? {
             return Err(row_changed(table));
         }
+        // Rows that only look the same are left in doubt, since the state machine may still remember their keys.
         let write = workspace.writes_mut().table_write_at(step);
-        if write.hashes_read().all(|hash| keys.contains(hash)) {
+        if conflicting.keys.is_some() && write.hashes_read().all(|hash| covered.contains(hash)) {
             write.basis.iter_mut().for_each(|basis| basis.since = now.lsn());
         }
     }
@@ -273,7 +273,10 @@ pub async fn deleted_since(
     let hashes = HashSet::<_>::from_iter(conflicting.live_hashes());
     let wants = |hash: &KeyHash| hashes.contains(hash);
     let searching = changes::search(resources.engine.log(), table.id, snapshot, (*since, now.lsn()), wants);
-    let Some(mut changes) = searching.await? else { return Ok(None) };
+    let (mut changes, extent) = searching.await?;
+    if extent == SearchExtent::Unknown {
+        return Ok(None);
+    }
     changes.retain(|_, changes| changes.last_delete.is_some());
     if table.schema.version_column.is_none() || changes.is_empty() {
         return Ok(Some(Deleted(changes.into_keys().collect())));
