@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** None, since it needs the old build running.
+**Test.** `damaged_history.a_restore_in_place_revives_no_snapshot_that_a_cluster_of_version_17_is_deleting` is expected to fail.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import tempfile
 import threading
@@ -123,6 +124,21 @@ def a_restore_in_place_revives_no_snapshot_that_the_old_cluster_is_deleting():
             assert said == "22023", f"a snapshot that was being deleted gave {said}"
 
 
+@case
+def a_restore_in_place_revives_no_snapshot_that_a_cluster_of_version_17_is_deleting():
+    """AU-5. The archive has such a cluster's bucket just after `DROP SNAPSHOT s`, and the names that it then deleted."""
+    with tempfile.TemporaryDirectory() as folder:
+        shutil.unpack_archive(Path(__file__).with_name("old-deleting.tar.gz"), folder)
+        with Restored("--in-place", "--accept-loss", "--store", f"{folder}/store") as new:
+            db = new.connect()
+            if outcome(db, "RESTORE TABLE t AS OF 's'") == "22023":
+                return
+            for name in Path(folder, "being-deleted.txt").read_text().split():
+                Path(folder, "store", name).unlink(missing_ok=True)
+            code, said = tool("check", "--dir", new.dir)
+            assert code == 0, f"the old cluster's deletes have landed, and `silt check` says: {said}"
+
+
 # KN-2
 
 
@@ -182,3 +198,33 @@ def a_damaged_table_that_is_dropped_expires():
         db.execute("DROP TABLE t")
         checkpoint(db)
         assert happens(lambda: not any(map(os.path.exists, files)), 90), "its files outlast history.retention"
+
+
+# AU-8
+
+
+@contextlib.contextmanager
+def dropped_after_many_writes():
+    """While it is damaged, the table takes more keys than a delta node may hold. Its object is then put back."""
+    with cluster_with("delta.unspillable_bytes=16MiB") as (cluster, db):
+        run(db, "CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (version_column = 'v')", "INSERT INTO t VALUES (0, 1), (-1, 1)")
+        run(db, "DELETE FROM t WHERE k = -1", "CHECKPOINT")
+        checkpoint(db)
+        damage(cluster, db, indexes := objects(cluster, "*.index"))
+        run(db, *(f"INSERT INTO t SELECT generate_series({n * 50_000 + 1}, {n * 50_000 + 50_000}), 1" for n in range(30)), "DROP TABLE t")
+        checkpoint(db)
+        for path in indexes:
+            flip_a_bit(path)
+        yield cluster, db
+
+
+@case
+def a_saved_log_that_is_too_large_for_a_delta_node_waits_for_a_larger_one():
+    with dropped_after_many_writes() as (cluster, db):
+        refused = outcome(db, "UNDROP TABLE t")
+        assert refused == "53200", f"with more keys than a delta node may hold, UNDROP gives {refused}"
+        cluster.silt("down")
+        cluster.options[-1] = cluster.options[-1].replace("=16MiB", "=256MiB")
+        cluster.up()
+        got = outcome(cluster.connect(), "UNDROP TABLE t"), outcome(cluster.connect(), "SELECT count(*) FROM t")
+        assert got[1] == [(1_500_001,)], f"with larger nodes it gives {got}"

@@ -65,7 +65,7 @@ pub async fn restore(
     let held =
         held.map(|entry| (entry, tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog")));
     let (carried, whole): (Vec<_>, Vec<_>) = held.partition(|(_, stored)| stored.log.is_some());
-    let terms = RestoreTerms { purpose, needs_keys, checkpoint_lsn: checkpoint.lsn };
+    let terms = RestoreTerms { purpose, needs_keys, checkpoint_lsn: checkpoint.lsn, is_bounded: false };
     let mut rebuilt = restore_images(node, log, &state.catalog, state.lsn, whole, terms).await?;
     let (small, large): (Vec<_>, Vec<_>) =
         carried.into_iter().partition(|(_, stored)| stored.packed_bytes() < SMALL_CARRIED_BYTES);
@@ -90,6 +90,8 @@ pub struct RestoreTerms {
     pub purpose: Purpose,
     pub needs_keys: bool,
     pub checkpoint_lsn: Lsn,
+    /// Whether a carried tablet fails, once its saved log has given it more keys than the node may hold.
+    pub is_bounded: bool,
 }
 
 /// Restores a tablet as it was before it was damaged, and applies what the checkpoints since have saved of the log.
@@ -117,6 +119,9 @@ pub async fn restore_carried(
         // A pin's manifest has the steps of the checkpoint after it.
         steps.retain(|step| step.lsn <= terms.checkpoint_lsn);
         replay.apply(steps, size_bytes).await?;
+        if terms.is_bounded {
+            replay.check_keys_fit().await?;
+        }
     }
     replay.finish(terms.checkpoint_lsn).await
 }
@@ -128,7 +133,7 @@ async fn restore_images(
     catalog: &Catalog,
     lsn: Lsn,
     tablets: Vec<(&Arc<catalog::Tablet>, StoredTablet)>,
-    RestoreTerms { purpose, needs_keys, checkpoint_lsn }: RestoreTerms,
+    RestoreTerms { purpose, needs_keys, checkpoint_lsn, .. }: RestoreTerms,
 ) -> Result<BTreeMap<TabletId, Arc<Mailbox>>> {
     let held = tablets.iter().map(|(entry, _)| *entry).collect_vec();
     let mut tablets = BTreeMap::from_iter(tablets.into_iter().map(|(entry, stored)| (entry.id, stored)));

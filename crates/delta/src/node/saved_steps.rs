@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silt_core::catalog::Tablet;
+use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, Result};
 use silt_log::StagingId;
 
@@ -44,6 +45,19 @@ impl<'a> StepReplay<'a> {
             }
         }
         self.reach(through).await
+    }
+
+    /// Keys never spill, and nothing folds the tablet meanwhile.
+    pub async fn check_keys_fit(&self) -> Result<()> {
+        let mailbox = self.mailbox.clone();
+        let usage = self.node.host.cores.foreground(move || mailbox.read(|tablet| Ok(tablet.usage()))).await?;
+        if usage.delta_bytes.saturating_sub(usage.column_bytes) > self.node.settings.unspillable_bytes {
+            let message =
+                format!("{} lacks the memory for the writes that the table took while it was damaged", self.node.name);
+            return Err(Error::invalid(SqlState::OUT_OF_MEMORY, message)
+                .with_hint("Give the delta nodes more --memory, and try again."));
+        }
+        silt_host::memory::admit().await
     }
 
     /// Gives the tablet as a checkpoint at `end` would have had it.

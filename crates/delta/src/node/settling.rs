@@ -24,7 +24,7 @@ pub async fn settle(
     let id = stored.log.as_ref().map_or(entry.table, |saved| saved.start.entry.table);
     let entry = Tablet { table: id, ..Arc::unwrap_or_clone(entry) };
     let catalog = Catalog { tables: [(id, table)].into_iter().collect(), ..node.genesis.clone() };
-    let terms = RestoreTerms { purpose: Purpose::Rehydrated, needs_keys: true, checkpoint_lsn: at };
+    let terms = RestoreTerms { purpose: Purpose::Rehydrated, needs_keys: true, checkpoint_lsn: at, is_bounded: true };
     let mailbox = restore_carried(node, log, &catalog, &entry, stored, terms).await?;
     let capturing = mailbox.clone();
     node.host.cores.foreground(move || capturing.change(|tablet| tablet.capture_image(at))).await;
