@@ -70,3 +70,15 @@ def a_snapshot_from_before_a_split_and_checkpoints_outlast_two_paused_replicas()
         until(lambda: outcome(db, "SELECT count(*) FROM t") == [(6100,)], 120, "the rebuild")
         answers = [outcome(reader, "SELECT count(*) FROM t"), outcome(reader, COUNTS), outcome(db, "CREATE SNAPSHOT second")]
         assert answers == [[(100,)], [(100, 100, 100)], "CREATE SNAPSHOT"], answers
+
+
+@case
+def a_repeatable_read_waits_for_paused_replicas_to_be_replaced():
+    with cluster("--query-nodes", 1, "--delta-nodes", 4, "--set", "fold.lost_after=8s") as c:
+        db, reader = c.connect(), c.connect()
+        run(db, "CREATE TABLE first (k INT)", "CREATE TABLE t AS SELECT generate_series(1, 100) k")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM first")
+        replicas = {row[0] for row in db.execute("SELECT node FROM silt.tablets WHERE table_name = 't'")}
+        c.pause(*(node for node in c.nodes("delta") if node["name"] in replicas))
+        answer = outcome(reader, "SELECT sum(k) FROM t")
+        assert answer == [(5050,)], answer

@@ -295,13 +295,15 @@ impl DeltaClient {
         Ok(self.replicas.host.rpc.call(&node.rpc, &AwaitLoad { placed_at, indexes }, timeout).await?)
     }
 
-    /// Whether a reader at `at` who has been refused for so long should try again. That is so if its snapshot is durably pinned, and
-    /// one of these tablets has no replica that can be reached.
-    pub fn should_wait_for(&self, tablets: &[TabletId], at: Lsn, waited: Duration) -> bool {
-        let Some(latest) = self.latest.as_ref().map(|latest| latest.borrow().clone()) else { return false };
+    /// Whether a reader at `at` who has been refused for so long may try again, because its snapshot is durably pinned.
+    pub fn may_wait(&self, at: Lsn, waited: Duration) -> bool {
         waited < self.replicas.settings.request_timeout
-            && is_pinned(&latest, at)
-            && tablets.iter().any(|&tablet| self.replicas.is_unreachable(&latest, tablet, at))
+            && self.latest.as_ref().is_some_and(|latest| is_pinned(&latest.borrow(), at))
+    }
+
+    /// Whether one of these tablets has no replica that can be reached.
+    pub fn is_any_unreachable(&self, catalog: &Catalog, tablets: &[TabletId], at: Lsn) -> bool {
+        tablets.iter().any(|&tablet| self.replicas.is_unreachable(catalog, tablet, at))
     }
 
     async fn ask_one<Q: TabletRequest>(&self, catalog: &Catalog, job: &Job, question: Q) -> Result<Q::Answer> {

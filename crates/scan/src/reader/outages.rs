@@ -14,7 +14,8 @@ use super::TableReader;
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl TableReader {
-    /// Runs `read` again for as long as the delta's client [says to wait](silt_delta::DeltaClient::should_wait_for) for its tablets.
+    /// Runs `read` again until it has failed twice in a row with replicas that can be reached. Once is not enough, since they may
+    /// have taken the place of those that it asked.
     pub(super) async fn despite_outage<T, F: Future<Output = Result<T>>>(
         &self,
         at: Lsn,
@@ -22,13 +23,16 @@ impl TableReader {
         read: impl Fn() -> F,
     ) -> Result<T> {
         let mut first_failure = None;
+        let mut were_reachable = false;
         loop {
             match read().await {
                 Err(error) if error.is_retry() => {
                     let waited = first_failure.get_or_insert_with(Instant::now).elapsed();
-                    if !self.0.delta.should_wait_for(&tablets(), at, waited) {
+                    let are_reachable = !self.0.delta.is_any_unreachable(&self.latest_catalog(), &tablets(), at);
+                    if !self.0.delta.may_wait(at, waited) || (were_reachable && are_reachable) {
                         return Err(error);
                     }
+                    were_reachable = are_reachable;
                 }
                 outcome => return outcome,
             }
