@@ -4,7 +4,7 @@
 
 **Cause.** Two records whose names follow each other were taken to show that a store had kept up. But the leader puts a stray record again in the original, so the next one may stray to the first one's side.
 
-**Fix.** Each record has a random number, and names that of the head which its author saw. If the last two do not match, the store must be whole, as one with no line must. The leader and the witnesses both look.
+**Fix.** Each record has a random number, and names that of the head which its author saw. If the last two do not match, the store must be whole, as one with no line must. The leader and the witnesses both look. [OP-20](op-20-a-mark-in-both-stores.md) is what is left.
 
 **Cost.** One more read for each look at the line, beside that of its head, and two more fields under data version 18.
 
