@@ -107,3 +107,15 @@ def a_statement_that_takes_effect_by_itself_cannot_be_numbered():
                 state = outcome(db, SNAPSHOTS), outcome(db, "SHOW folding")
                 assert state == ([("nightly", None)], [("on",)]), f"{statement} as number {sequence} got {answer}, and left {state}"
                 assert sequence == 1 or answer == "25001", f"{statement} as number {sequence} got {answer}"
+
+
+@case
+def a_resend_does_not_alter_the_system_before_its_number():
+    with Cluster(*SMALL) as cluster:
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (k INT PRIMARY KEY)")
+        job = "ALTER SYSTEM SET folding = off; SET LOCAL silt.source = 'job'; SET LOCAL silt.sequence = 1; INSERT INTO t VALUES (1)"
+        outcome(db, job)
+        db.execute("ALTER SYSTEM SET folding = on")
+        outcome(db, job)
+        assert outcome(db, "SHOW folding") == [("on",)], "the resend has turned folding off again"
