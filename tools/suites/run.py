@@ -26,7 +26,8 @@ LOGS = ROOT / "target/test-logs"
 LOG_LINES_SHOWN = 60
 REASONS_SHOWN = 4
 PROGRESS_INTERVAL_S = 120
-LONGEST_PROGRAMS = "silt.cluster", "silt.with-history", "simulation.simulation"
+# They may not all fit at once, and the first sets the length of the whole run.
+LONGEST = ["bugs.crowd", "silt.cluster", "simulation.simulation", "silt.with-history"]
 
 
 @dataclass
@@ -72,8 +73,8 @@ def run(suites: list[Suite], budget: Budget, logs: Path, started: Iterable[Proce
 
 def in_order(built: list[Suite], others: list[Suite]) -> list[Suite]:
     """What compiles comes first, so that nothing which runs in real time has started yet. Then the longest do."""
-    longest = [it for it in built if it.name in LONGEST_PROGRAMS]
-    return sorted([*longest, *others, *(it for it in built if it not in longest)], key=lambda it: (it.is_alone, not it.compiles))
+    places = {name: place for place, name in enumerate(LONGEST)}
+    return sorted([*others, *built], key=lambda it: (it.is_alone, not it.compiles, places.get(it.name, len(places))))
 
 
 def choose(names: list[str], budget: Budget) -> list[Suite]:

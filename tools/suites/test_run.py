@@ -10,7 +10,7 @@ from pathlib import Path
 
 from process import Counts, Outcome, Process, can_isolate, counts, failed_tests, reasons
 from run import Budget, in_order, report, run
-from suites import ROOT, Suite, program, programs, scripts
+from suites import ROOT, Suite, program, programs, scripts, with_history
 
 
 class Running(unittest.TestCase):
@@ -64,6 +64,13 @@ while not os.path.exists(sys.argv[2]):
         for suite in in_order(built, scripts(100)):
             running += [suite] * budget.admits(suite, running)
         self.assertEqual([it.name for it in running if it.needs_build], ["doctests", "simulation.simulation"])
+
+    def test_the_longest_suites_start_once_nothing_compiles_although_memory_is_short(self):
+        cluster, simulation = (program(name, "/program", self.folder) for name in ("silt.cluster", "simulation.simulation"))
+        budget, running = Budget(cores=999, gigabytes=100), [simulation]
+        for suite in in_order([cluster, with_history(cluster)], [it for it in scripts(100) if not it.compiles]):
+            running += [suite] * budget.admits(suite, running)
+        self.assertEqual([it.name for it in running[1:3]], ["bugs.crowd", "silt.cluster"])
 
     def test_a_compiler_that_started_with_the_build_runs_once_and_is_waited_for(self):
         compiler = self.shell("compiler", "mkdir began && sleep 0.4 && mkdir ended", compiles=True, needs_build=False)
