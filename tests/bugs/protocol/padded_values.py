@@ -3,7 +3,7 @@
 from known import agree, both, sql_case
 
 TABLE = "CREATE TABLE u (id INT PRIMARY KEY, name TEXT, code CHAR(6), j JSONB)"
-ROWS = "INSERT INTO u VALUES (1, 'a ', 'a', '{}'), (2, 'b', 'b', '{}')"
+ROWS = "INSERT INTO u VALUES (1, 'a ', 'a', '{}'), (2, 'b', 'b', '{}'), (3, 'a', 'c', '{}')"
 
 
 def compare(*statements):
@@ -53,3 +53,24 @@ def a_parameter_that_is_first_the_default_of_lag_has_the_type_of_its_value():
     """TU-6"""
     calls = (f"{function}({column}, 1, $1)" for function in ("lag", "lead") for column in ("name", "code", "name::varchar"))
     compare(*(f"SELECT id, {call} OVER (ORDER BY id) FROM u WHERE code <> $1" for call in calls))
+
+
+@sql_case
+def a_padded_setting_takes_the_type_of_its_list():
+    """AH-5"""
+    lists = "current_setting('app.code'), 'z'", "current_setting('app.code')", "current_setting('app.code'), name"
+    tests = (f"{column} {test} ({items})" for column in ("code", "name") for test in ("IN", "NOT IN") for items in lists)
+    agree(*both(TABLE, ROWS, "SET app.code = 'a '"), *(f"SELECT id FROM u WHERE {test} ORDER BY id" for test in tests))
+
+
+@sql_case
+def a_padded_text_stays_one_among_choices():
+    """AH-5"""
+    calls = (f"{function}({values})" for function in ("coalesce", "greatest", "least") for values in ("$1, code", "code, $1"))
+    compare(*(f"SELECT id FROM u WHERE name = $1 AND {call} = 'a'" for call in calls))
+
+
+@sql_case
+def a_padded_char_stays_one_before_a_list_of_columns():
+    """AH-5"""
+    compare("SELECT id FROM u WHERE code >= $1 AND $1 IN (code, name)")

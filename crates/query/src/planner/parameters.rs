@@ -71,11 +71,13 @@ pub(super) fn with_spaced_texts(query: &ast::Query, parameters: &[Parameter]) ->
     let mut query = parameters.iter().any(Parameter::has_significant_spaces).then(|| Box::new(query.clone()))?;
     let has_spaces = |index: usize| parameters.get(index).is_some_and(Parameter::has_significant_spaces);
     cast_compared(&mut query, has_spaces, &ast::DataType::Text);
-    // These compare too, and a quoted literal would take the type of a `CHAR(n)` there.
+    // In these too a quoted literal would take the type of a `CHAR(n)`.
     let _ = walk_expressions_mut(&mut query, |expr| {
         let operands = match expr {
             Expr::InList { expr: subject, .. } => vec![&mut **subject],
-            Expr::Function(call) if last_name(&call.name) == "nullif" => arguments(call).collect(),
+            Expr::Function(call) if ["nullif", "coalesce", "greatest", "least"].contains(&&*last_name(&call.name)) => {
+                arguments(call).collect()
+            }
             _ => Vec::new(),
         };
         for operand in operands.into_iter().filter(|operand| index_of(operand).is_some_and(has_spaces)) {

@@ -138,6 +138,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(row_in::respell_value(expr))?;
+        flow(self.read_listed_settings(expr))?;
         flow(super::lists::respell(expr))?;
         collectors::fold_separator(expr);
         if let Expr::Cast { data_type, .. } = expr {
@@ -172,6 +173,21 @@ impl VisitorMut for Dialect<'_> {
 }
 
 impl Dialect<'_> {
+    /// A setting is among the constants of an `IN` list, so it must be one before those get their common type.
+    fn read_listed_settings(&self, expr: &mut Expr) -> Result<()> {
+        let Expr::InList { list, .. } = expr else { return Ok(()) };
+        for item in list {
+            if let Expr::Function(call) = item
+                && call.over.is_none()
+                && last_name(&call.name) == "current_setting"
+                && let Some(value) = self.respell_call(call)?
+            {
+                *item = value;
+            }
+        }
+        Ok(())
+    }
+
     /// Changes `expr` in place, or returns what to put there.
     fn respell(&self, expr: &mut Expr) -> Result<Option<Expr>> {
         use BinaryOperator::*;
