@@ -4,7 +4,7 @@
 
 **Cause.** Each batch is a query of its own.
 
-**Fix.** The first batch [keeps](../one-answer-from-a-subquery.md) the rows of such subqueries for the others. `SELECT DISTINCT ON` had the same fault, since its key is copied to the sort and to the select list. A key that has such a subquery is now computed once, below them.
+**Fix.** The first batch [keeps](../one-answer-from-a-subquery.md) the rows of such subqueries for the others. So it does with a branch of a `UNION` inside a correlated subquery, which an attack on the fix found to be missing. `SELECT DISTINCT ON` had the same fault, since its key is copied to the sort and to the select list. A key that has such a subquery is now computed once, below them.
 
 **Cost.** They are held until the statement ends.
 

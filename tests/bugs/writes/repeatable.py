@@ -287,7 +287,8 @@ def a_commit_does_not_search_the_log_again_for_each_statement():
         upsert = "INSERT INTO t VALUES ({}, 7, 3) ON CONFLICT (k) DO UPDATE SET n = EXCLUDED.n"
         assert run(client, REPEATABLE, *map(upsert.format, range(50)))
         other.execute("INSERT INTO t SELECT k, 0, 1 FROM generate_series(100, 9000) AS k")
-        assert outcome(client, "COMMIT") in ("COMMIT", "40001")  # The second is W-177.
+        done = outcome(client, "COMMIT")
+        assert done == "COMMIT", f"nobody else wrote its keys, and it got {done}"
         searches = sum(metric(node, "silt_txn_log_searches_total") for node in cluster.nodes("query"))
         assert searches < 10, f"the commit of 50 statements searched the log {searches:.0f} times"
 

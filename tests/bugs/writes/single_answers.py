@@ -54,6 +54,10 @@ def every_batch_has_the_answers_of_the_first():
         assert len(returned) == 1 and len(set(returned.pop())) == 2, "the subquery of RETURNING did not have one value of its own"
         tag = outcome(client, f"{upsert} n = (SELECT e FROM (SELECT ARRAY[k] AS ks FROM t) o, unnest(o.ks) e ORDER BY e LIMIT 1)")
         assert tag == "INSERT 0 2000", f"a subquery with a lateral item gave {tag}"
+        for branches in "{} UNION ALL {}", "{1} UNION ALL {0}", "{1} UNION {0}":
+            both = branches.format("SELECT 0 * t.k", "(SELECT k FROM t o ORDER BY random() LIMIT 1)")
+            tag, counts = outcome(client, f"{upsert} n = (SELECT max(v) FROM ({both}) x (v))"), outcome(client, COUNTS)
+            assert tag == "INSERT 0 2000" and len(counts) == 1, f"{both} gave {tag} and {counts}"
         for condition in WINNERS:
             for _ in range(3):
                 tag = outcome(client, f"{upsert} n = 1 WHERE {condition}")

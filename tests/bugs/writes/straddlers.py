@@ -57,7 +57,8 @@ def no_write_outlives_the_move_of_a_column():
         steps.insert(at, "a TABLE t")
         *earlier, ending, rows = play("a BEGIN", "a " + write, *steps, "a COMMIT", "b SELECT k FROM t WHERE b IS NULL")
         # The query fails in its place if the move has by then written the row that it changed.
-        ending = earlier[2 + at] if ending == "ROLLBACK" else ending
+        if ending == "ROLLBACK" and at == 2 and "(3" not in write:
+            ending = earlier[2 + at]
         assert (ending, rows) == ("40001", []), f"{write} and {steps} gave {ending}, with nulls in {rows}"
 
 

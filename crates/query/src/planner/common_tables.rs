@@ -74,29 +74,32 @@ pub(super) fn mark_subqueries(plan: LogicalPlan, query: &str) -> Result<Transfor
         if is_kept_for_statement(&node) {
             return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
         }
-        let rows = match &mut node {
-            LogicalPlan::Subquery(subquery) => &mut subquery.subquery,
-            LogicalPlan::SubqueryAlias(table) => &mut table.input,
+        let parts = match &mut node {
+            LogicalPlan::Subquery(subquery) => std::slice::from_mut(&mut subquery.subquery),
+            LogicalPlan::SubqueryAlias(table) => std::slice::from_mut(&mut table.input),
+            LogicalPlan::Union(union) => &mut union.inputs[..],
             _ => return Ok(Transformed::no(node)),
         };
-        if is_correlated(rows) || reads_work_table(rows) {
-            return Ok(Transformed::no(node));
-        }
-        let is_kept = !is_repeatable_but_for(rows, is_kept_for_statement)?;
-        if is_kept {
-            count += 1;
-            // No name in a `WITH` can have a zero byte.
-            let mark = TableReference::partial(STATEMENT_MARKS, format!("\0{query} {count}"));
-            let marked = aliased(LogicalPlan::clone(rows), mark)?;
-            // The mark may gain the keys of a sort, which its reader must not see.
-            let columns = marked.schema().columns();
-            *rows = Arc::new(LogicalPlanBuilder::from(marked).project(columns)?.build()?);
-            // DataFusion lists those of its own lateral items too.
-            if let LogicalPlan::Subquery(subquery) = &mut node {
-                subquery.outer_ref_columns.clear();
+        let (mut is_kept, mut next) = (false, TreeNodeRecursion::Jump);
+        for rows in parts {
+            if is_correlated(rows) || reads_work_table(rows) {
+                next = TreeNodeRecursion::Continue;
+            } else if !is_repeatable_but_for(rows, is_kept_for_statement)? {
+                is_kept = true;
+                count += 1;
+                // No name in a `WITH` can have a zero byte.
+                let mark = TableReference::partial(STATEMENT_MARKS, format!("\0{query} {count}"));
+                let marked = aliased(LogicalPlan::clone(rows), mark)?;
+                // The mark may gain the keys of a sort, which its reader must not see.
+                let columns = marked.schema().columns();
+                *rows = Arc::new(LogicalPlanBuilder::from(marked).project(columns)?.build()?);
             }
         }
-        Ok(Transformed::new(node, is_kept, TreeNodeRecursion::Jump))
+        // DataFusion lists those of its own lateral items too.
+        if is_kept && let LogicalPlan::Subquery(subquery) = &mut node {
+            subquery.outer_ref_columns.clear();
+        }
+        Ok(Transformed::new(node, is_kept, next))
     })
 }
 
