@@ -116,6 +116,13 @@ async fn publish(run: &mut SourceRun, origin: &mut OriginConnection, found: &[Fo
         let needs_its_changes = is_followed(&run.source.tables[place]) || run.source.partial_table(place).is_some();
         if needs_its_changes { kept.push(table.oid) } else { added.push(table) }
     }
+    // A table that is gone may have taken the name of one that needs a copy.
+    let is_added = |found: &&FoundTable| added.iter().any(|it| it.oid == found.table.oid);
+    if let Some(absence) =
+        found.iter().filter(|it| it.absence.is_some()).find(is_added).and_then(|it| it.absence.as_ref())
+    {
+        return Err(cannot_follow(absence));
+    }
     run.slots().publish(origin, &added, &kept).await
 }
 

@@ -4,6 +4,7 @@
 //! is filling and the one that it is committing, so a copy of any size takes a few megabytes.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -14,11 +15,12 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_txn::table_write::TableWrite;
 use silt_txn::{Transaction, checks};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SemaphorePermit};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::changes::MirrorRows;
-use crate::lease::{LeasedReader, Renewable};
+use crate::lease::{LeasedReader, RENEWAL_INTERVAL, Renewable};
 use crate::postgres::describe::{FoundTable, quoted_name};
 use crate::resume::{CopyNotes, description_digest};
 use crate::run::{SourceRun, commit_patiently, table_in};
@@ -205,13 +207,28 @@ impl<R: RangeReader> CopyReaders<R> {
         if progress.notes.is_due() { progress.notes.commit(&self.run).await } else { Ok(()) }
     }
 
+    /// The reader's lease is renewed meanwhile only for as long as those that have turns get anywhere.
+    async fn wait_for_turn(&self, origin: &mut R) -> Result<SemaphorePermit<'_>> {
+        let copied_rows = || self.run.node.copied_rows.load(Ordering::Relaxed);
+        let (mut turn, mut seen_rows) = (pin!(self.run.node.copy_readers.acquire()), copied_rows());
+        loop {
+            if let Ok(turn) = timeout(RENEWAL_INTERVAL, &mut turn).await {
+                return turn.map_err(Error::internal);
+            }
+            let rows = copied_rows();
+            if std::mem::replace(&mut seen_rows, rows) != rows {
+                origin.renew().await?;
+            }
+        }
+    }
+
     /// Returns how many of its rows it has not noted.
     async fn read_range(&self, origin: &LeasedReader<R>, range: &TableRange<R::Range>) -> Result<u64> {
         let target = &self.targets[range.table];
-        let sql = origin.lock().await?.prepare(&target.origin, &range.range).await?;
-        // A reader that waits there for a lock must not keep out the one that holds it.
-        let _turn = self.run.node.copy_readers.acquire().await.map_err(Error::internal)?;
         let origin = &mut *origin.lock().await?;
+        let sql = origin.prepare(&target.origin, &range.range).await?;
+        // A reader that waits there for a lock must not keep out the one that holds it.
+        let _turn = self.wait_for_turn(origin).await?;
         origin.ask(&sql).await?;
         let mut table = target.table.clone();
         let mut rows = MirrorRows::new(&self.run, &table, &target.origin)?;
@@ -257,6 +274,7 @@ impl<R: RangeReader> CopyReaders<R> {
             add_batch(&mut *self.transaction.lock().await, &table, batch).await?;
         }
         self.run.progress(|progress| progress.rows_copied += rows);
+        self.run.node.copied_rows.fetch_add(rows, Ordering::Relaxed);
         metrics::counter!("silt_source_rows_copied_total").increment(rows);
         Ok(())
     }

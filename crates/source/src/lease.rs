@@ -3,7 +3,7 @@
 //! A node that is paused, cut off or without power releases nothing, and a snapshot holds up the server's DDL and its vacuum. So each
 //! connection that has one tells the server to end it after a [`LEASE`](crate::socket::LEASE) in which it neither asks nor reads anything.
 //!
-//! A copy may rightly leave a connection idle for longer, while it mends rows or waits for its turn. A [`LeasedReader`] then renews
+//! A copy may rightly leave a connection idle for longer, while it mends rows or follows other tables. A [`LeasedReader`] then renews
 //! the lease, but only while the log confirms the run's claim. Nothing renews it in the middle of a query's rows. So a copy that
 //! Silt cannot take rows from lets go too, and [goes on](crate::resume) later.
 
@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::run::SourceRun;
 
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) trait Renewable: Send + 'static {
     /// Asks the server something that has no effect.

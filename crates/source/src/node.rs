@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -41,6 +41,8 @@ pub(crate) struct SourceNode {
     pub keys: Arc<SealingKeys>,
     pub rules: TableRules,
     pub copy_readers: Semaphore,
+    /// How many rows those have written, by which the ones that wait can tell that they do not wait in vain.
+    pub copied_rows: AtomicU64,
     pub rewriters: Semaphore,
     pub comparers: Semaphore,
     /// By the name of each position, how far the bucket alone has it.
@@ -56,6 +58,7 @@ impl SourceNode {
             keys,
             rules,
             copy_readers,
+            copied_rows: AtomicU64::new(0),
             rewriters: Semaphore::new(MAX_REWRITERS),
             comparers: Semaphore::new(MAX_COMPARERS),
             checkpointed: Mutex::default(),

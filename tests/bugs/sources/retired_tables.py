@@ -46,3 +46,58 @@ def tables_that_postgres_has_dropped_or_renamed_keep_their_last_changes():
 def tables_that_mysql_has_dropped_keep_their_last_changes():
     with Mysql() as origin:
         retire(f"CREATE SOURCE s FROM MYSQL '{URL}'", origin.ask, "DROP TABLE debits, fees")
+
+
+def retire_at_once(ddl, error):
+    """One transaction writes two tables, and then retires one, while the source follows."""
+    with Origin() as origin, Cluster(*ONE_NODE) as cluster:
+        db, owner = cluster.connect(), origin.owner()
+        owner.execute("""CREATE TABLE credits (id int PRIMARY KEY); CREATE TABLE debits (id int PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE low PARTITION OF debits FOR VALUES FROM (0) TO (100); CREATE TABLE fees (id int PRIMARY KEY)""")
+        db.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR TABLES (credits, debits, fees)")
+        until(lambda: state(db) == ("following", None), 120)
+        owner.execute(f"INSERT INTO debits VALUES (1); INSERT INTO credits VALUES (1); {ddl}")
+        assert happens(lambda: state(db)[0] == "failed", 60) and error in state(db)[1], state(db)
+        db.execute("ALTER SOURCE s DROP TABLE debits")
+        owner.execute("INSERT INTO credits VALUES (2)")
+        assert happens(lambda: outcome(db, "SELECT count(*) FROM credits") == [(2,)], 120), state(db)
+        assert (1,) in outcome(db, "SELECT id FROM debits"), "the mirror has a credit, and not its debit"
+
+
+@case
+def a_table_whose_name_goes_to_a_view_keeps_its_last_changes():
+    retire_at_once("ALTER TABLE debits RENAME TO charges; CREATE VIEW debits AS TABLE charges", "not an ordinary table")
+
+
+@case
+def a_renamed_table_that_loses_its_key_keeps_its_last_changes():
+    retire_at_once("ALTER TABLE debits RENAME TO old; ALTER TABLE old DROP CONSTRAINT debits_pkey", "does not exist")
+
+
+@case
+def a_dropped_table_with_a_new_partition_keeps_its_last_changes():
+    high = "CREATE TABLE high PARTITION OF debits FOR VALUES FROM (100) TO (200); INSERT INTO debits VALUES (101)"
+    retire_at_once(f"{high}; DROP TABLE debits", "does not exist")
+
+
+@case
+def a_dropped_table_with_a_new_column_keeps_its_last_changes():
+    retire_at_once("ALTER TABLE debits ADD n int; INSERT INTO debits VALUES (2, 2); DROP TABLE debits", "does not exist")
+
+
+@case
+def a_table_that_takes_the_name_of_another_stops_its_source():
+    retire_at_once("DROP TABLE fees; ALTER TABLE debits RENAME TO fees", "debits")
+
+
+@case
+def a_table_that_is_rewritten_and_dropped_shows_a_state_that_it_had():
+    with Origin() as origin, Cluster(*ONE_NODE) as cluster:
+        db, owner = cluster.connect(), origin.owner()
+        owner.execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)")
+        db.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR ALL TABLES")
+        until(lambda: state(db) == ("following", None), 120)
+        owner.execute("ALTER TABLE t ALTER n TYPE int USING n * 100; UPDATE t SET n = n + 1 WHERE id = 2; DROP TABLE t")
+        until(lambda: state(db)[0] == "failed", 120)
+        found = outcome(db, "SELECT n FROM t ORDER BY id")
+        assert found in ([(1,), (2,)], [(100,), (201,)]), f"the mirror has {found}"

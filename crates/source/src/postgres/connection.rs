@@ -231,8 +231,8 @@ impl OriginConnection {
                 b'E' => loop {
                     match (body.u8()?, body.text()?) {
                         (b'C', code) => {
-                            // A lost connection, a conflict, a shutdown or cancel, a slot in use, and a lock.
-                            let passing = ["08", "40", "57", "55006", "55P03"];
+                            // A lost connection, a conflict, a shutdown or cancel, a slot in use, a lock, and a lease that has run out.
+                            let passing = ["08", "40", "57", "55006", "55P03", "25P03"];
                             self.has_lasting_error = !passing.iter().any(|class| code.starts_with(class));
                         }
                         (b'M', text) => return Err(Error::retry(format!("PostgreSQL says: {text}"))),
