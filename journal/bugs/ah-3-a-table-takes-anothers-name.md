@@ -6,7 +6,7 @@
 
 **Cause.** `orders_new` was still followed by its oid, and `orders` was to be copied from that same table.
 
-**Fix.** A table whose name has gone to one that is gone counts as gone too, so both are followed to their last changes, and the source fails. If it already needed a copy, the source fails at once.
+**Fix.** Such a copy fails the source, and names the table that has lost its name.
 
 **Cost.** None.
 

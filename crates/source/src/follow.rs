@@ -2,7 +2,7 @@
 //!
 //! - Nothing is committed until the server has shown the [witness](crate::postgres::witness) of the source's position.
 //! - No transaction is committed until a [look](crate::look) has seen it, and the stream has passed the DDL that the look found.
-//! - A table that is gone can have no new copy, so it stops the source only once its last changes have been committed.
+//! - A table that has been renamed can have no new copy, so it stops the source only once its last changes have been committed.
 //! - PostgreSQL may forget its log only up to a position that the bucket has. So the slot is never ahead of Silt, even after a
 //!   restore, and one that is shows a gap.
 
@@ -12,7 +12,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use silt_core::catalog::{MirrorState, OriginTable, SourceState};
 use silt_core::{Error, Result, UnixMillis};
-use silt_log::ddl::SourceEvent;
 use silt_txn::Transaction;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -294,7 +293,7 @@ impl<'a> SlotFollower<'a> {
                 self.received = position;
                 self.received_at = Some(at);
             }
-            StreamEvent::Row { oid, mut old, mut new, is_insert } => {
+            StreamEvent::Row { oid, old, new, is_insert } => {
                 let partition = just_described.filter(|(described, _)| *described != oid);
                 if let Some(own) = partition.as_ref().and_then(|(oid, _)| self.tables.get(oid)) {
                     return Err(self.stale(vec![(own.place, "has been a partition of another table")]));
@@ -302,9 +301,6 @@ impl<'a> SlotFollower<'a> {
                 let Some(&FollowedTable { place, is_checked, .. }) = self.tables.get(&oid) else { return Ok(()) };
                 if !is_checked {
                     Box::pin(self.check_shape(oid)).await?;
-                }
-                if self.watch.latest.tables[place].is_as_last_seen {
-                    old.iter_mut().chain(&mut new).for_each(|row| row.truncate(self.known(place).columns.len()));
                 }
                 let change = NotedChange { old: old.as_ref(), new: new.as_ref(), is_insert };
                 let transaction = self.transaction.unwrap_or_default();
@@ -349,10 +345,6 @@ impl<'a> SlotFollower<'a> {
         let place = self.tables[&oid].place;
         if !self.tables[&oid].is_sent_as(self.known(place)) {
             self.look_if_behind().await?;
-            // Nothing can describe the new columns of a table that is gone, so its last rows go without them.
-            if self.watch.latest.tables[place].is_as_last_seen && self.tables[&oid].is_sent_first(self.known(place)) {
-                return Ok(());
-            }
             let found = self.with_table(oid, |table, known, _| table.sent_shape(known))?;
             self.applier.describe(vec![(place, found)]).await?;
         }
@@ -432,19 +424,10 @@ impl<'a> SlotFollower<'a> {
             self.tables.iter_mut().filter(|(oid, _)| gone.contains_key(oid)).for_each(|(_, it)| it.gone_by = position);
         }
         self.settle().await?;
-        if gone.keys().any(|oid| self.tables[oid].gone_by > Some(self.applier.run.position)) {
-            return Ok(());
+        match gone.keys().all(|oid| self.tables[oid].gone_by <= Some(self.applier.run.position)) {
+            true => Err(cannot_follow(Vec::from_iter(gone.into_values()).join("; "))),
+            false => Ok(()),
         }
-        // Nothing has checked their last DDL, so they need a copy if they come back.
-        let places = self.tables.values().map(|table| table.place);
-        let unchecked = Vec::from_iter(places.filter(|&place| self.watch.latest.tables[place].is_as_last_seen));
-        let mut why = Vec::from_iter(gone.into_values()).join("; ");
-        if !unchecked.is_empty() {
-            self.applier.run.reread().await?;
-            self.applier.run.note(SourceEvent::Stale(unchecked)).await?;
-            why += " (its last changes have arrived, but not what any DDL among them did to its other rows)";
-        }
-        Err(cannot_follow(why))
     }
 
     /// A new partition's first row that is missing may have been changed since, so the stream is given time to say so.
@@ -489,8 +472,9 @@ impl<'a> SlotFollower<'a> {
 
     fn check_doubts(&self) -> Result<(), SourceSetback> {
         let found = &self.watch.latest.tables;
-        let checked = self.tables.values().filter(|it| !found[it.place].is_as_last_seen);
-        let stale = Vec::from_iter(checked.filter_map(|it| Some((it.place, it.doubts.staleness(&found[it.place])?))));
+        let stale = Vec::from_iter(
+            self.tables.values().filter_map(|it| Some((it.place, it.doubts.staleness(&found[it.place])?))),
+        );
         if stale.is_empty() { Ok(()) } else { Err(self.stale(stale)) }
     }
 

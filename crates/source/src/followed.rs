@@ -26,7 +26,7 @@ pub(crate) struct FollowedTable {
     has_keyless_rows: bool,
     pub upcoming: Option<UpcomingDdl>,
     pub doubts: Doubts,
-    /// If it has been dropped or renamed, the position by which the stream has passed that, once one is known.
+    /// If it has been renamed, the position by which the stream has passed that, once one is known.
     pub gone_by: Option<u64>,
 }
 
@@ -58,14 +58,9 @@ impl FollowedTable {
     }
 
     pub fn is_sent_as(&self, table: &OriginTable) -> bool {
-        self.sent.columns.len() == table.columns.len() && self.is_sent_first(table)
-    }
-
-    /// Whether the rows that are sent begin with the table's columns, and have its key.
-    pub fn is_sent_first(&self, table: &OriginTable) -> bool {
         let known = table.columns.iter().map(|it| (&it.name, it.type_oid, it.type_modifier));
-        let sent = self.sent.columns.iter().map(|(name, ty, modifier)| (name, *ty, *modifier));
-        known.eq(sent.take(table.columns.len())) && has_key_of(table, &self.sent)
+        known.eq(self.sent.columns.iter().map(|(name, ty, modifier)| (name, *ty, *modifier)))
+            && has_key_of(table, &self.sent)
     }
 
     /// Takes in what a look has found. The error is why the table needs a new copy, here and below.

@@ -3,8 +3,7 @@
 //! Any transaction may have had DDL, or have come after some. So none is committed until a look has seen it. One look serves all
 //! that were visible when it began, so a backlog needs few.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use silt_core::catalog::{MirrorState, OriginTable};
@@ -12,7 +11,7 @@ use silt_core::{Error, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::postgres::connection::OriginConnection;
-use crate::postgres::describe::{FoundTable, describe, quoted_name};
+use crate::postgres::describe::{FoundTable, describe};
 use crate::postgres::visibility::Visibility;
 use crate::postgres::{inspect, updates};
 use crate::run::SourceRun;
@@ -74,16 +73,14 @@ pub(crate) async fn look(run: &SourceRun, origin: &mut OriginConnection) -> Resu
 async fn look_after(run: &SourceRun, origin: &mut OriginConnection, transactions: &[u32]) -> Result<CatalogLook> {
     let visibility = begin_after(origin, transactions).await?;
     let mut tables = describe(origin, &run.names(), &run.source.publication).await?;
-    for (place, why) in gone_tables(run, &tables) {
-        let known = &run.source.tables[place].origin;
-        let found = find_renamed(run, origin, known).await?.unwrap_or_else(|| FoundTable {
-            table: OriginTable::clone(known),
-            is_as_last_seen: true,
-            ..FoundTable::default()
-        });
-        tables[place] = FoundTable { absence: Some(why), ..found };
-    }
-    for (known, found) in run.source.tables.iter().zip(&mut tables).filter(|(_, found)| !found.is_as_last_seen) {
+    for (known, found) in run.source.tables.iter().zip(&mut tables) {
+        if known.state == MirrorState::Following
+            && found.table.oid != known.origin.oid
+            && !found.obstacles.is_empty()
+            && let Some(renamed) = find_renamed(run, origin, &known.origin).await?
+        {
+            *found = FoundTable { absence: Some(found.obstacles.join("; ")), ..renamed };
+        }
         doubt_partitions(origin, &known.origin, found).await?;
         if known.state == MirrorState::Following {
             found.obstacles.retain(|obstacle| !found.obstacles_to_copy.contains(obstacle));
@@ -96,31 +93,8 @@ async fn look_after(run: &SourceRun, origin: &mut OriginConnection, transactions
     Ok(CatalogLook { tables, visibility })
 }
 
-/// The followed tables that have lost their names to nothing that could be copied in their places, each with why.
-fn gone_tables(run: &SourceRun, found: &[FoundTable]) -> BTreeMap<usize, String> {
-    let known = &run.source.tables;
-    let has_lost_name =
-        |&at: &usize| known[at].state == MirrorState::Following && found[at].table.oid != known[at].origin.oid;
-    let nameless = Vec::from_iter((0..known.len()).filter(has_lost_name));
-    let mut unusable = Vec::from_iter(nameless.iter().copied().filter(|&at| !found[at].obstacles.is_empty()));
-    let mut gone = BTreeMap::from_iter(unusable.iter().map(|&at| (at, found[at].obstacles.join("; "))));
-    // One that is gone is still followed, so it cannot also be copied under the name that it has taken.
-    while let Some(taker) = unusable.pop() {
-        if let Some(&at) = nameless.iter().find(|&&at| found[at].table.oid == known[taker].origin.oid)
-            && let Entry::Vacant(absent) = gone.entry(at)
-        {
-            absent.insert(format!(
-                "table {} has taken the place of {}",
-                quoted_name(&known[taker].origin),
-                quoted_name(&known[at].origin)
-            ));
-            unusable.push(at);
-        }
-    }
-    gone
-}
-
-/// Describes the table as if it still had its name, unless it has been dropped or can no longer be mirrored.
+/// Describes the table as if it still had its name. Of one that has been dropped, the catalog says nothing any more.
+/// Its last changes may then come after a rewrite, so they are not taken.
 async fn find_renamed(
     run: &SourceRun,
     origin: &mut OriginConnection,
@@ -134,7 +108,7 @@ async fn find_renamed(
     let mut found = describe(origin, &[name], &run.source.publication).await?.remove(0);
     found.table.schema.clone_from(&known.schema);
     found.table.name.clone_from(&known.name);
-    Ok(Some(found).filter(|found| found.obstacles.iter().all(|it| found.obstacles_to_copy.contains(it))))
+    Ok(Some(found))
 }
 
 /// The stream can have a commit before other sessions see it, above all while that waits for a synchronous standby. A later commit

@@ -65,3 +65,14 @@ def a_new_copy_that_lacks_a_policys_column_is_not_shown():
         it.db.execute("DROP POLICY own ON t")
         it.db.execute("ALTER SOURCE s RESUME")
         expect_rows(it.db, IDS, (1,), (2,), (3,))
+
+
+@case
+def a_topic_that_is_added_again_does_not_null_a_policys_column():
+    with mirror(row(1, 1, only_for=None), row(2, 2, only_for="boss")) as it:
+        viewer = viewer_of(it, "t", "only_for IS NULL OR only_for = current_user")
+        it.db.execute("ALTER SOURCE s DROP TABLE t")
+        it.broker.manage("delete_records", TopicPartition(TOPIC, 0, OFFSET_END))
+        it.send(row(3, 2, only_to="boss"), row(4, 3, only_to="boss"))
+        it.db.execute(f"ALTER SOURCE s ADD TOPIC '{TOPIC}'")
+        expect_stop(it, viewer, IDS, [(1,)], lambda: outcome(it.db, IDS)[-1] == (3,))

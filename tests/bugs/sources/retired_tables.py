@@ -36,10 +36,10 @@ def retire(create, run, *steps):
 
 
 @case
-def tables_that_postgres_has_dropped_or_renamed_keep_their_last_changes():
+def tables_that_postgres_has_renamed_keep_their_last_changes():
     with Origin() as origin:
         create = f"CREATE SOURCE s FROM POSTGRES '{origin.url}'"
-        retire(create, origin.owner().execute, "DROP TABLE debits", "ALTER TABLE fees RENAME TO old_fees")
+        retire(create, origin.owner().execute, "ALTER TABLE debits RENAME TO old_debits", "ALTER TABLE fees RENAME TO old_fees")
 
 
 @case
@@ -49,7 +49,7 @@ def tables_that_mysql_has_dropped_keep_their_last_changes():
 
 
 def retire_at_once(ddl, error):
-    """One transaction writes two tables, and then retires one, while the source follows."""
+    """One transaction writes two tables, and then retires one, while the source follows. Returns that one's rows."""
     with Origin() as origin, Cluster(*ONE_NODE) as cluster:
         db, owner = cluster.connect(), origin.owner()
         owner.execute("""CREATE TABLE credits (id int PRIMARY KEY); CREATE TABLE debits (id int PRIMARY KEY) PARTITION BY RANGE (id);
@@ -61,28 +61,27 @@ def retire_at_once(ddl, error):
         db.execute("ALTER SOURCE s DROP TABLE debits")
         owner.execute("INSERT INTO credits VALUES (2)")
         assert happens(lambda: outcome(db, "SELECT count(*) FROM credits") == [(2,)], 120), state(db)
-        assert (1,) in outcome(db, "SELECT id FROM debits"), "the mirror has a credit, and not its debit"
+        return outcome(db, "SELECT id FROM debits")
+
+
+def expect_last_changes(ddl, error):
+    debits = retire_at_once(ddl, error)
+    assert debits == [(1,)], f"the mirror has a credit, and the debits {debits}"
 
 
 @case
 def a_table_whose_name_goes_to_a_view_keeps_its_last_changes():
-    retire_at_once("ALTER TABLE debits RENAME TO charges; CREATE VIEW debits AS TABLE charges", "not an ordinary table")
+    expect_last_changes("ALTER TABLE debits RENAME TO charges; CREATE VIEW debits AS TABLE charges", "not an ordinary table")
 
 
 @case
 def a_renamed_table_that_loses_its_key_keeps_its_last_changes():
-    retire_at_once("ALTER TABLE debits RENAME TO old; ALTER TABLE old DROP CONSTRAINT debits_pkey", "does not exist")
+    expect_last_changes("ALTER TABLE debits RENAME TO old; ALTER TABLE old DROP CONSTRAINT debits_pkey", "table")
 
 
 @case
-def a_dropped_table_with_a_new_partition_keeps_its_last_changes():
-    high = "CREATE TABLE high PARTITION OF debits FOR VALUES FROM (100) TO (200); INSERT INTO debits VALUES (101)"
-    retire_at_once(f"{high}; DROP TABLE debits", "does not exist")
-
-
-@case
-def a_dropped_table_with_a_new_column_keeps_its_last_changes():
-    retire_at_once("ALTER TABLE debits ADD n int; INSERT INTO debits VALUES (2, 2); DROP TABLE debits", "does not exist")
+def a_table_that_postgres_has_dropped_keeps_its_last_changes():
+    expect_last_changes("DROP TABLE debits", "does not exist")
 
 
 @case

@@ -36,8 +36,6 @@ pub(crate) struct FoundTable {
     pub has_lapsed_publication: bool,
     /// A look sets this instead of an obstacle if a followed table has lost its name. The rest then describes what had that name.
     pub absence: Option<String>,
-    /// Whether that is only what the mirror knows, since the catalog can tell nothing any more.
-    pub is_as_last_seen: bool,
 }
 
 #[derive(Clone, PartialEq)]

@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 
 use futures::FutureExt;
 use silt_core::catalog::{
-    ColumnPresence, MirroredTable, OriginTable, QuestionKind, SentColumn, TopicAnswer, TopicPlace, TopicQuestion,
+    ColumnPresence, MirrorState, MirroredTable, OriginTable, QuestionKind, SentColumn, TopicAnswer, TopicPlace,
+    TopicQuestion,
 };
 use silt_core::error::SqlState;
 use silt_core::marks::{Fill, HoldReason};
@@ -85,6 +86,13 @@ impl TopicFollower<'_> {
         let table = grown.as_ref().map_or(&*known, |(found, _)| &found.table);
         if let Some(ending) = self.ask_about_texts(index, table, columns).await? {
             return Ok(Some(ending));
+        }
+        // A table that has been taken over is written in place, and no earlier record can show a column going.
+        let is_first = self.topics[place].senders.stored().senders.iter().all(|it| it.columns.is_empty());
+        if is_first && self.applier.run.source.tables[place].state != MirrorState::Stale {
+            let is_unsent = |column: &u16| columns.iter().all(|it| it.place != *column);
+            let unsent = Vec::from_iter((0..known.columns.len() as u16).filter(is_unsent));
+            self.check_policies(place, &unsent).await?;
         }
         // The history must not be committed before the holds that follow from it.
         let mut history = self.topics[place].senders.clone();
