@@ -598,12 +598,37 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-762: A picture that a selection holds looks current](a-762-a-held-picture-stays-green.md)
 - [A-763: The editor says "Rolled back" of what took effect](a-763-rolled-back-but-done.md)
 - [A-764: The history misses DDL that `EXECUTE` runs, and lists that of a skipped resend](a-764-ddl-by-execute-and-in-a-resend.md)
+- [AD-1: A repeatable read fails with another query's fetch](ad-1-a-repeatable-read-fails-with-a-shared-fetch.md)
+- [AD-2: A pinned snapshot's wait passes to other queries, and adds up](ad-2-a-pinned-wait-passes-to-other-queries.md)
+- [AD-3: A rollup's changes copy a dictionary's word for each new row](ad-3-a-rollup-of-a-repeated-long-text.md)
+- [AD-4: `live_rows` is null in a pinned snapshot that is read by replay](ad-4-live-rows-of-a-replayed-snapshot.md)
+- [AD-5: A pinned reader that waits for dead replicas stops reads of sound tables](ad-5-a-pinned-wait-holds-up-sound-tables.md)
+- [AD-6: A repeatable read gives up just as its silent replicas have been replaced](ad-6-a-repeatable-read-gives-up-as-replicas-are-replaced.md)
 - [AL-1, AL-4: Two more plans show what a policy hides](al-1-a-plan-of-the-past.md)
 - [AL-2: A returning policy knows an undropped table's columns only by name](al-2-a-policy-over-an-undropped-table.md)
 - [AL-3: `silt.nodes` says `up` for a node that is far behind (open)](al-3-sql-shows-a-lagging-node-up.md)
 - [AL-5: A log node with a hung disk, and a query node without the catalog, stay ready](al-5-ready-with-a-hung-disk.md)
 - [AL-6: A numbered `DROP SNAPSHOT` takes effect on a resend](al-6-a-numbered-drop-of-a-snapshot.md)
 - [AL-7: A `FILL` that says that nothing was written leaves its column held](al-7-a-fill-that-fails-has-committed.md)
+- [AR-1: A cursor that stays open costs nothing in the history of queries (open)](ar-1-a-long-cursor-costs-nothing.md)
+- [AR-2: Some values change a fingerprint (open)](ar-2-values-change-a-fingerprint.md)
+- [AR-5: An `ALTER SYSTEM` before its string's number takes effect on a resend (open)](ar-5-alter-system-before-a-number.md)
+- [AR-6: A load and a first `silt up` do not tell of a refusal by KMS (open)](ar-6-a-refusal-by-kms-is-not-told.md)
+- [AU-1: A restore in place gives up the tables that were just dropped, if their manifest is away](au-1-a-restore-gives-up-tables-just-dropped.md)
+- [AU-2: A backup or a restore fails over a link of 10 Mbit/s or less](au-2-links-of-under-ten-mbit.md)
+- [AU-3: `silt check --from` does not say that it has skipped a tablet's rows](au-3-a-check-skips-rows-in-silence.md)
+- [AU-4: `silt backup` waits for ever for a query node that is paused while it takes the snapshot](au-4-a-backup-waits-for-a-paused-node.md)
+- [AU-5: OP-3 is still there if the lost cluster last ran a build of data version 17](au-5-an-old-mark-spares-nothing.md)
+- [AU-6: `silt check` passes a bucket that cannot be restored in place](au-6-a-check-skips-the-object-cluster.md)
+- [AU-7: A restore in place loses a dropped table that was undropped and dropped again after the checkpoint](au-7-a-restore-loses-a-table-dropped-twice.md)
+- [AU-8: `UNDROP` from a large saved log takes a delta node far past its memory](au-8-a-large-saved-log.md)
+- [AW-1: A write failed on rows of a subquery that it never needed](aw-1-a-write-computes-what-it-does-not-need.md)
+- [AW-2: Two blocks both committed if the row that guarded them was their own, or gone at the end](aw-2-a-guard-on-an-own-or-absent-row.md)
+- [AW-3: After 30 seconds, each statement of a block on its own rows read the log again](aw-3-each-statement-searches-the-log.md)
+- [AW-4: A write was refused if a kept scalar subquery had a lateral item](aw-4-a-kept-subquery-with-unnest.md)
+- [AW-5: An appending load hid a write of the same values](aw-5-a-load-ends-the-search.md)
+- [AW-6: A block that read its own row late forgot a conflict](aw-6-a-late-read-forgives-a-conflict.md)
+- [AW-7: `DO NOTHING RETURNING` started over for rows that it left alone](aw-7-do-nothing-starts-over.md)
 - [CI-1: The test of a spread table counts hedges](ci-1-a-test-counts-hedges.md)
 - [CI-2: A cancelled export spoils the next one](ci-2-a-cancelled-exports-claim.md)
 - [CI-3: The scheduler counts a load twice](ci-3-a-load-counted-twice.md)
@@ -700,7 +725,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [K-180: A nearer table of the same name hid an outer column from a `WITH` query](k-180-a-nearer-table-took-an-outer-name.md)
 - [K-181: The refusal of `B'1010'` showed the parser's insides](k-181-a-bit-string-showed-the-parser.md)
 - [KN-2: A table that is dropped while damaged is given up, or holds up every checkpoint](kn-2-a-damaged-table-that-is-dropped.md)
+- [KN-3: A block might empty another table than the one that it archived (not a bug)](kn-3-an-archive-across-a-swap.md)
 - [KN-4: A dropped table loses its last changes](kn-4-a-dropped-table-loses-its-last-changes.md)
+- [KN-5: Two stray marks make an old copy of the store pass for it](kn-5-two-stray-marks.md)
 - [KN-14: Without TLS, whoever answers gets MySQL's password](kn-14-mysqls-password-without-tls.md)
 - [KN-17: An erased row stays in a pack in which another table is damaged](kn-17-an-erased-row-in-a-damaged-pack.md)
 - [KN-23: A change of leader puts off the loss of a delta node](kn-23-an-election-puts-off-a-loss.md)
@@ -865,6 +892,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [OP-8: `silt backup`, `check` and `sql` hang if the first query node is paused](op-8-commands-hang-on-a-paused-node.md)
 - [OP-9: The 1,025th restore of a transaction gets a retryable error for ever](op-9-many-restores-are-refused-for-ever.md)
 - [OP-10: `silt check --from` calls a sound backup damaged](op-10-a-check-calls-a-sound-backup-damaged.md)
+- [OP-20: A mark that reaches two stores, and then a stray one, make an old copy pass for the store](op-20-a-mark-in-both-stores.md)
 - [OS-1: A worker passes `--memory` threefold to send a joined text](os-1-a-worker-sends-a-joined-text.md)
 - [OS-2: One idle cursor takes every file descriptor of the query nodes](os-2-a-cursor-takes-every-descriptor.md)
 - [OS-3: `count(a ORDER BY b)` leaves out rows whose `b` is null](os-3-a-count-with-an-order.md)
@@ -874,6 +902,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [OS-7: An exchange with no room to spill gets `XX000`](os-7-an-exchange-loses-its-error-code.md)
 - [OS-8: Parquet with over 32,768 row groups is called malformed](os-8-many-row-groups.md)
 - [OS-9: `regr_count(DISTINCT a, a)` gets `XX000`](os-9-distinct-pairs-of-one-value.md)
+- [OS-20: A dumped view's whole row has a column's old name in PostgreSQL](os-20-a-restored-row-has-old-names.md)
+- [OS-21: A repeated parameter that is a `SMALLINT` takes any `INT`](os-21-a-smallint-parameter-takes-any-int.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](q-5-outer-names-captured.md)
@@ -973,9 +1003,16 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [S-170, S-171, S-172: A parameter that is joined to bytes has the wrong type in rare writes](s-170-rare-joins-with-bytes.md)
 - [TC-1: A look-up that peeks copies every waiting change to its keys](tc-1-a-peek-has-no-budget.md)
 - [TC-2: A few look-ups keep a large commit from being applied](tc-2-peeks-keep-a-commit-from-being-applied.md)
+- [TC-3: A summary takes `-0` for `0`, and then applies the query's filter to that](tc-3-a-summary-takes-minus-zero-for-zero.md)
+- [TO-1: `silt load --create --append` rounds the values of every location but the first](to-1-an-append-rounds-later-locations.md)
+- [TO-2: Sorting by a column that was added with a long default takes delta nodes past their memory](to-2-a-long-default-in-a-sort-key.md)
+- [TO-3: An append that waits for a checkpoint never ends](to-3-an-append-waits-for-ever.md)
+- [TO-4: An upgrade changes the answers of views over system tables](to-4-views-over-system-tables.md)
 - [TU-1: `EXPLAIN` through a view prints values of rows that a policy hides](tu-1-a-plan-shows-a-hidden-value.md)
+- [TU-2: On a mirror from Kafka, dropping or renaming a policy's column opens every later row](tu-2-a-topic-drops-a-policys-column.md)
 - [TU-3, TU-5: A policy that `UNDROP` or a clone brings back can pass every row](tu-3-a-policy-that-returns-is-stale.md)
 - [TU-4: In the past, a policy passes every row once its subquery's column has been dropped](tu-4-a-policy-of-the-past-loses-a-column.md)
+- [TU-6: A value that ends in a space has two types beside a `CHAR(n)`](tu-6-last-spaces-beside-a-char.md)
 - [U-1: A load that a swap overtakes is divided between two tables](u-1-a-load-across-a-swap.md)
 - [U-2: A partitioned frame of pandas loses its ids](u-2-a-partitioned-range-index.md)
 - [U-3: Six kinds of keys are changed to fit](u-3-keys-changed-to-fit.md)
@@ -1074,6 +1111,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [WR-5: Two blocks updated one row, and both committed](wr-5-two-updates-of-one-row-both-commit.md)
 - [WR-6: A raced `UPDATE` of long keys takes the log's leader past `--memory`](wr-6-a-raced-update-of-long-keys.md)
 - [WR-7: A lone `UPDATE` that fits got `54000` because of another writer](wr-7-a-raced-update-is-too-large.md)
+- [WR-8: A lone `ON CONFLICT` that sets every column gave up behind a lock](wr-8-an-upsert-gives-up-behind-a-lock.md)
+- [WR-20: A block misses a write of the same values once the log has forgotten it (open)](wr-20-a-write-that-the-log-has-forgotten.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](x-3-centroids-abort-node.md)
