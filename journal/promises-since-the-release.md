@@ -156,4 +156,4 @@ One tester, a model, tried `23853d40` for about 35 minutes on real clusters, wit
 
 Row-level security should not count as finished until TU-1 to TU-5 are fixed. Stale mirrors have now had an attack. The costs in the history of queries, spared backups and directory buckets still have none.
 
-TU-1 to TU-6 have since been fixed: see [their pages](bugs/README.md).
+TU-1 to TU-5 have since been fixed, and TU-6 but for the form of AH-5: see [their pages](bugs/README.md). Another model then attacked the three features that had had no attack. It found AR-1 and AR-2 in the costs, and AR-6 in the errors of KMS. Spared backups and directory buckets held.
