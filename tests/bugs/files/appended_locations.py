@@ -34,6 +34,27 @@ def an_append_drops_no_partition_in_silence():
 
 
 @case
+def an_append_drops_no_partition_below_its_locations_in_silence():
+    """AR-3"""
+    with disks.Store() as store, Cluster(*OPTIONS, "--set", "fold.checkpoint_interval=2s") as cluster:
+        cluster.connect().execute("CREATE TABLE t (id INT PRIMARY KEY)")
+        store.s3.put_object(Bucket="silt", Key="in/jan/region=eu/a.csv", Body="id\n1\n")
+        store.s3.put_object(Bucket="silt", Key="in/feb/region=us/a.csv", Body="id\n2\n")
+        code, said = tool("load", "--dir", cluster.dir, "t", "s3://silt/in/jan/", "s3://silt/in/feb/", "--append", "--format=csv")
+        assert code == 1 and 'no column "region"' in said, f"the table lacks region, and the load says: {said}"
+
+
+@case
+def a_table_is_made_for_locations_that_differ_in_format():
+    """AR-4"""
+    with disks.Store() as store, Cluster(*OPTIONS, "--set", "fold.checkpoint_interval=2s") as cluster:
+        store.s3.put_object(Bucket="silt", Key="in/a.csv", Body="id,v\n1,10\n")
+        store.s3.put_object(Bucket="silt", Key="in/b.jsonl", Body='{"id":2,"v":20}\n')
+        _, said = tool("load", "--dir", cluster.dir, "t", "s3://silt/in/a.csv", "s3://silt/in/b.jsonl", "--create", "--key=id", "--append")
+        assert outcome(cluster.connect(), "TABLE t ORDER BY 1") == [(1, 10), (2, 20)], f"the load says: {said}"
+
+
+@case
 def an_append_does_not_wait_for_ever_for_a_checkpoint():
     """TO-3. The store takes no manifest. The settings shorten the wait from over five minutes."""
     with disks.Store() as store, Cluster(*OPTIONS, "--set", "fold.checkpoint_interval=2s,fold.job_timeout=2s") as cluster:

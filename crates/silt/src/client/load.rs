@@ -133,13 +133,15 @@ impl LoadOptions {
         Ok(())
     }
 
+    fn format_of(&self, input: &LoadInput) -> Result<FileFormat> {
+        let (name, is_prefix) = (input.name(), matches!(input, LoadInput::Bucket { .. }));
+        let format = self.format.or(FileFormat::of_name(&name)).or(is_prefix.then_some(FileFormat::Parquet));
+        format.with_context(|| format!("cannot tell the format of {name}; give --format"))
+    }
+
     /// If it is to make the table, that must hold the values of all of `made_for`.
     async fn load(&self, input: &LoadInput, made_for: Option<&[LoadInput]>) -> Result<()> {
-        let name = input.name();
-        let is_prefix = matches!(input, LoadInput::Bucket { .. });
-        let format = self.format.or(FileFormat::of_name(&name)).or(is_prefix.then_some(FileFormat::Parquet));
-        let format = format.with_context(|| format!("cannot tell the format of {name}; give --format"))?;
-        let charset = self.reading.charset()?;
+        let (name, format, charset) = (input.name(), self.format_of(input)?, self.reading.charset()?);
 
         let client = self.connection.connect().await?;
         let source = self.resume.as_ref().map(|resume| format!("{resume} {name}"));
@@ -170,16 +172,22 @@ impl LoadOptions {
 
 impl SettledLoad<'_> {
     async fn columns_for(&self, inputs: &[LoadInput]) -> Result<Vec<GuessedColumn>> {
-        let (mut files, LoadOptions { key, reading, .. }) = (Vec::new(), self.command);
+        let (mut files, mut formats) = (Vec::new(), Vec::new());
         for input in inputs {
             files.extend(input.files().await?);
+            formats.resize(files.len(), self.command.format_of(input)?);
         }
-        if self.format == FileFormat::Parquet {
+        let LoadOptions { key, reading, .. } = self.command;
+        if formats.contains(&FileFormat::Parquet) {
+            ensure!(
+                formats.iter().all(|&format| format == FileFormat::Parquet),
+                "--create cannot choose types for Parquet and text together; make the table first"
+            );
             return Ok(guess_parquet(&files, (key, !reading.round_keys), reading.date_order, max_memory_bytes()).await?);
         }
-        let (mut guess, format) = (TextGuess::new(key, reading.date_order), reading.for_guess(self.format));
-        for file in &files {
-            guess.add_file(file, &format, self.charset).await.map_err(|error| file.locate(error))?;
+        let mut guess = TextGuess::new(key, reading.date_order);
+        for (file, format) in files.iter().zip(formats) {
+            guess.add_file(file, &reading.for_guess(format), self.charset).await.map_err(|error| file.locate(error))?;
         }
         if self.format == FileFormat::Csv && reading.assumes_header() {
             guess.check_header().map_err(|error| files[0].locate(error))?;
