@@ -604,6 +604,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [AD-4: `live_rows` is null in a pinned snapshot that is read by replay](ad-4-live-rows-of-a-replayed-snapshot.md)
 - [AD-5: A pinned reader that waits for dead replicas stops reads of sound tables](ad-5-a-pinned-wait-holds-up-sound-tables.md)
 - [AD-6: A repeatable read gives up just as its silent replicas have been replaced](ad-6-a-repeatable-read-gives-up-as-replicas-are-replaced.md)
+- [AH-1: A copy whose lease runs out while it mends starts over](ah-1-a-lost-lease-spoils-a-mend.md)
+- [AH-2: Copies that wait for their turn behind a full delta keep their locks](ah-2-waiting-copies-keep-their-locks.md)
+- [AH-3: A followed table that takes another's name leaves its source copying for ever](ah-3-a-table-takes-anothers-name.md)
+- [AH-4: A renamed or dropped table still loses its last changes](ah-4-a-retired-table-still-loses-changes.md)
+- [AH-5: Last spaces beside a `CHAR(n)`, in a list or among choices](ah-5-last-spaces-in-lists-and-choices.md)
+- [AH-6: A table that is rewritten and then dropped leaves rows that never stood together](ah-6-a-rewritten-and-dropped-table.md)
+- [AH-7: Adding a topic again takes a source past the stop at a policy's column](ah-7-a-topic-is-added-again.md)
 - [AL-1, AL-4: Two more plans show what a policy hides](al-1-a-plan-of-the-past.md)
 - [AL-2: A returning policy knows an undropped table's columns only by name](al-2-a-policy-over-an-undropped-table.md)
 - [AL-3: `silt.nodes` says `up` for a node that is far behind (open)](al-3-sql-shows-a-lagging-node-up.md)
@@ -612,6 +619,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [AL-7: A `FILL` that says that nothing was written leaves its column held](al-7-a-fill-that-fails-has-committed.md)
 - [AR-1: A cursor that stays open costs nothing in the history of queries (open)](ar-1-a-long-cursor-costs-nothing.md)
 - [AR-2: Some values change a fingerprint (open)](ar-2-values-change-a-fingerprint.md)
+- [AR-3: `silt load --append` drops a partition that lies below its locations](ar-3-an-append-drops-a-deeper-partition.md)
+- [AR-4: `--create --append` reads every location in the first one's format](ar-4-every-location-in-the-first-format.md)
 - [AR-5: An `ALTER SYSTEM` before its string's number takes effect on a resend (open)](ar-5-alter-system-before-a-number.md)
 - [AR-6: A load and a first `silt up` do not tell of a refusal by KMS (open)](ar-6-a-refusal-by-kms-is-not-told.md)
 - [AU-1: A restore in place gives up the tables that were just dropped, if their manifest is away](au-1-a-restore-gives-up-tables-just-dropped.md)
@@ -629,6 +638,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [AW-5: An appending load hid a write of the same values](aw-5-a-load-ends-the-search.md)
 - [AW-6: A block that read its own row late forgot a conflict](aw-6-a-late-read-forgives-a-conflict.md)
 - [AW-7: `DO NOTHING RETURNING` started over for rows that it left alone](aw-7-do-nothing-starts-over.md)
+- [AX-4: A rolling restart ends a repeatable read that shares a slow query's list of parts](ax-4-a-shared-list-is-refused.md)
 - [CI-1: The test of a spread table counts hedges](ci-1-a-test-counts-hedges.md)
 - [CI-2: A cancelled export spoils the next one](ci-2-a-cancelled-exports-claim.md)
 - [CI-3: The scheduler counts a load twice](ci-3-a-load-counted-twice.md)
