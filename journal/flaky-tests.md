@@ -220,7 +220,7 @@ The faults that an independent test then found are [CI-1](bugs/ci-1-a-test-count
 | test | cause | what was done |
 |---|---|---|
 | `a_large_update_finishes_under_a_stream_of_staged_writes` | The test. It asserts that the log was searched, but did not wait for the other writers to overtake its update. | It updates again until one has been overtaken. Each must succeed, and lose nothing. |
-| `a_lone_statement_that_starts_over_still_never_fails` | The test, by reading. Its lock's lease was 100 ms, so one stall of that length in each of 32 rounds lets the others in, and the holder is rightly taken for dead. | The lease is a second, and a condition makes each round take at least two, so the lock must still be renewed. |
+| `a_lone_statement_that_starts_over_still_never_fails` | The system. Its lock's lease is 100 ms, so a stall of that length lets the others in, and a lone statement gave up after 32 such rounds. | It no longer gives up, and the test is unchanged. We first blamed the test, and lengthened its lease. A reviewer, a model, found that weaker, so it was undone. |
 | The console's test of a double click on Cancel | The test, by reading. If the list is drawn again before the statement has ended, a new button comes under the pointer, and the list then stands still on purpose. | It moves the pointer away before it waits for the rows to move. |
 | `a_share_larger_than_the_cache…`, which failed earlier | It slept for three seconds. | It waits for six passes that load nothing. We also tried reading the whole table last, but the working set then never reached the size that the test waits for. That was not explained. |
 
@@ -232,7 +232,7 @@ checkpoints, and reading the waits on the catalog showed no cycle. The runner no
 
 ### A fleet that did not catch up
 
-The case of O-3 once ended with 20 tiles arriving a second, 20 answered, 174 waiting and 20,676 refusals. So the fleet had three fifths of the capacity that had just been measured. **The cause is not proved.**
+The case of O-3 once ended with 20 tiles arriving a second, 20 answered, 174 waiting and 20,676 refusals. So the fleet had three fifths of the capacity that had just been measured. **The cause is not proved, so this failure cannot be called mended.**
 
 | guess | what was measured |
 |---|---|
@@ -243,4 +243,4 @@ The case of O-3 once ended with 20 tiles arriving a second, 20 answered, 174 wai
 
 Only the last gives CI's figures. The case said that it kept its own process off the query nodes' cores, but it did not, nor the store, and scans give way to both. It now does. Its load, timing and limits are the same.
 Its message has each node's share of its core and that core's idle time, so another failure will tell a slow system from a busy machine.
-When that node had only a sixth of its core, the fleet answered nothing at all, and refused 1,500 tiles a second. That was not looked into.
+When that node had only a sixth of its core, the fleet answered nothing at all, and refused 1,500 tiles a second. That was seen once, may be a bug of its own, and was not looked into.

@@ -10,6 +10,7 @@
 
 It and three other tests that stop no node also assert that no query was run again. A busy machine can silence a worker for the 1.25 s after which it is rightly given up.
 That wait is now the setting `engine.worker_timeout`, and those tests make it an hour.
+That of stalls makes it ten seconds, so that a worker which computes for fifteen must still answer its probes.
 
 **Cost.** One more setting.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The test waits until the node has heard, which another session's end shows, and expects `42501` as before. A new one has the news arrive between two statements, and expects `28000` with nothing done.
 Any edit of the catalog, such as new heat, also made the session look again, so it now does only if the roles have changed.
-The order in which the news comes only after the message is not forced: the statement's own snapshot brings it.
+A third holds the news back until the statement has begun, so that only its own snapshot can refuse it.
 
 **Cost.** None.
 

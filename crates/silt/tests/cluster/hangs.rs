@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, NO_LOST_WORKERS, error_code, eventually, rows, try_rows};
+use crate::harness::{Cluster, error_code, eventually, rows, try_rows};
 use crate::scans::fill;
 
 async fn with_table(options: &[&str], rows_in_it: u32) -> (Cluster, Client) {
@@ -100,7 +100,8 @@ async fn a_join_that_finds_no_rows_stops_on_every_node_when_it_is_cancelled() {
 
 #[tokio::test]
 async fn a_query_that_stalls_fails_and_one_that_is_slow_or_unread_does_not() {
-    let timeouts = ["--set=engine.stall_timeout=5s", "--set=store.request_timeout=1h", NO_LOST_WORKERS];
+    // A busy machine can silence a worker for seconds. But one that computes for fifteen must answer its probes meanwhile.
+    let timeouts = ["--set=engine.stall_timeout=5s,engine.worker_timeout=10s", "--set=store.request_timeout=1h"];
     let options = [&["--query-nodes=2", "--store=emulator", "--calm"][..], &timeouts].concat();
     let (cluster, _) = with_table(&options, 20_000).await;
     let reader = spreading(&cluster, "shuffle").await;

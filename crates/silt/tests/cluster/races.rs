@@ -1,6 +1,6 @@
 //! Writers that race each other on several nodes, while folds move their rows from under them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use tokio_postgres::{Client, SimpleQueryMessage};
@@ -273,29 +273,13 @@ async fn an_update_follows_rows_whose_keys_change() {
     assert_eq!(rows(&client, "SELECT tag, n FROM t ORDER BY id").await, ["0|100", "1|100", "2|100"]);
 }
 
-/// A true condition that takes at least so long for all the rows of `t`, at the speed that the machine has now.
-async fn slow_condition(client: &Client, least: Duration) -> String {
-    let mut repeats = 16;
-    loop {
-        let (condition, began) = (format!("md5(repeat(id::text, {repeats})) <> ''"), Instant::now());
-        rows(client, &format!("SELECT count(*) FROM t WHERE {condition}")).await;
-        if began.elapsed() >= least {
-            return condition;
-        }
-        repeats += repeats / 2;
-    }
-}
-
 /// Each of these has to start over when it loses, and takes far longer than a lease or the patience of a transaction.
 #[tokio::test]
 async fn a_lone_statement_that_starts_over_still_never_fails() {
-    // A busy machine can delay the renewals of a much shorter lease in every round, and the holder is then rightly taken for dead.
-    let options = ["--set=log.lock_lease=1s,txn.retry_timeout=1ms,log.request_timeout=2s,engine.threads=2"];
+    let options = ["--set=log.lock_lease=100ms", "--set=txn.retry_timeout=1ms", "--set=log.request_timeout=2s"];
     let (cluster, client) = start(&options).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT)").await;
     rows(&client, "INSERT INTO t SELECT i, 0, 0 FROM generate_series(1, 300000) AS g(i)").await;
-    let slow = slow_condition(&client, Duration::from_secs(2)).await;
-    let shift = format!("UPDATE t SET id = id + 1, m = m + 1 WHERE {slow}");
     let alter = async |client: &Client| {
         rows_with_retry(client, "ALTER TABLE t ADD COLUMN passing INT").await;
         rows_with_retry(client, "ALTER TABLE t DROP COLUMN passing").await;
@@ -305,7 +289,7 @@ async fn a_lone_statement_that_starts_over_still_never_fails() {
         let mut total = 0;
         while !move_is_done.get() {
             if writer == 0 {
-                assert_eq!(count(client, &shift).await, 300_000);
+                assert_eq!(count(client, "UPDATE t SET id = id + 1, m = m + 1").await, 300_000);
                 move_is_done.set(true);
             } else {
                 total += count(client, &format!("UPDATE t SET n = n + 1 WHERE id = {writer}000")).await;

@@ -71,6 +71,53 @@ async fn no_statement_runs_as_a_role_that_was_revoked_before_it_began() {
     }
 }
 
+/// On a busy machine, a process's threads go on for a while after the signal has been sent.
+async fn stop(pids: &[Pid]) {
+    pids.iter().for_each(|&pid| kill(pid, Signal::SIGSTOP).unwrap());
+    let is_stopped = |thread: std::fs::DirEntry| {
+        std::fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") T "))
+    };
+    let has_stopped = |pid: &Pid| std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(is_stopped);
+    eventually("the nodes to stop", async || pids.iter().all(has_stopped).then_some(())).await;
+}
+
+#[tokio::test]
+async fn no_statement_runs_as_a_revoked_role_although_its_node_has_yet_to_hear() {
+    let cluster = Cluster::start().await;
+    let admin = cluster.client(0).await;
+    rows(&admin, SETUP).await;
+    let pid = async |name| Pid::from_raw(cluster.node(name).await.pid.unwrap());
+    let (behind, logs) = (pid("query-2").await, [pid("log-1").await, pid("log-2").await, pid("log-3").await]);
+    let wake = |pids: &[Pid]| pids.iter().for_each(|&pid| kill(pid, Signal::SIGCONT).unwrap());
+    let until_shown = async |state: &str| {
+        let shown = async || rows_with_retry(&admin, "SELECT state FROM silt.nodes WHERE name = 'query-2'").await;
+        eventually(state, async || (shown().await == [state]).then_some(())).await;
+    };
+    for (round, sql) in ["TABLE t", "DROP TABLE t", "ALTER SYSTEM SET folding = off"].into_iter().enumerate() {
+        until_shown("up").await;
+        rows_with_retry(&admin, "GRANT boss TO ann").await;
+        let (ann, witness) = (ann(&cluster).await, ann(&cluster).await);
+        for session in [&ann, &witness] {
+            rows(session, "SET ROLE boss").await;
+        }
+        stop(&[behind]).await;
+        // This answers the poll that the node had open, long before the node is marked down. So it hears of nothing later.
+        rows_with_retry(&admin, &format!("CREATE ROLE filler{round}")).await;
+        until_shown("down").await;
+        rows_with_retry(&admin, "REVOKE boss FROM ann").await;
+        stop(&logs).await;
+        let resume = async {
+            wake(&[behind]);
+            // The node still lets the role's sessions be, and has had the time to begin the other's statement.
+            for _ in 0..100 {
+                rows(&witness, "SHOW TIME ZONE").await;
+            }
+            wake(&logs);
+        };
+        assert_eq!(tokio::join!(error_code(&ann, sql), resume).0, "42501", "{sql}");
+    }
+}
+
 #[tokio::test]
 async fn a_session_ends_between_two_statements_of_a_message_if_it_hears_that_its_role_is_revoked() {
     let cluster = Cluster::start().await;
