@@ -29,7 +29,7 @@ class GatedCluster(Cluster):
     def __enter__(self) -> Self:
         super().__enter__()
         self.watcher = self.connect(0)
-        self.watcher.execute("; ".join(f"CREATE TABLE {gate} (n INT); INSERT INTO {gate} VALUES (1), (3)" for gate in self.unused))
+        self.watcher.execute("; ".join(f"CREATE TABLE {gate} (g INT); INSERT INTO {gate} VALUES (1), (3)" for gate in self.unused))
         self.watcher.execute("CHECKPOINT")
         self.watcher.execute("ALTER SYSTEM SET folding = off")
         return self
@@ -48,7 +48,7 @@ class SiltGate:
 
     def __init__(self, cluster: GatedCluster, table: str) -> None:
         self.cluster = cluster
-        self.condition = f"(SELECT sum(n * n) FROM public.{table}) = 10"
+        self.condition = f"(SELECT sum(g * g) FROM public.{table}) = 10"
 
     @contextlib.contextmanager
     def holding(self, statements: list[tuple[psycopg.Connection, str]]) -> Iterator[list[Future]]:

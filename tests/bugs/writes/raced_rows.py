@@ -219,3 +219,14 @@ def a_late_read_does_not_forgive_a_write_that_the_log_still_remembers():
             assert run(other, "INSERT INTO u SELECT generate_series(1, 20000)", "CREATE SNAPSHOT s", "DROP SNAPSHOT s")
         done = outcome(client, "SELECT * FROM t"), outcome(client, "COMMIT")
         assert "40001" in done, f"both updated the row, and the second got {done}"
+
+
+@case
+def a_block_searches_no_entry_twice_after_an_appending_load():
+    with Bucket() as bucket, Cluster(*ALLOW, "--set=fold.checkpoint_interval=2s") as cluster:
+        bucket.put("in/a", b"100,0\n")
+        client, other = sessions(cluster, GUARDED)
+        assert run(client, "CHECKPOINT", "BEGIN", "UPDATE t SET n = 1") and run(other, "COPY t FROM 's3://data/in' (FORMAT csv, APPEND)")
+        assert run(client, *["UPDATE t SET n = n + 1 WHERE k = 1"] * 20, "COMMIT")
+        searches = sum(metric(node, "silt_txn_log_searches_total") for node in cluster.nodes("query"))
+        assert searches < 5, f"20 updates by key searched the log {searches:.0f} times"

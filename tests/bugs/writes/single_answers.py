@@ -96,6 +96,17 @@ def a_write_of_one_query_computes_only_the_rows_of_a_view_that_it_needs():
         "UPDATE t SET n = p.each FROM price p WHERE p.k = t.k AND t.k = 1": "UPDATE 1",
         "DELETE FROM t WHERE k = 9 AND EXISTS (SELECT 1 / units FROM sales LIMIT 5)": "DELETE 1",
         "INSERT INTO t VALUES (1) ON CONFLICT (k) DO UPDATE SET n = 0 WHERE EXISTS (SELECT 1 / units FROM sales LIMIT 5)": "INSERT 0 1",
+        "UPDATE t SET k = -2 WHERE k = 2 RETURNING EXISTS (SELECT 1 / units FROM sales LIMIT 5)": [(True,)],
     }
     seen = {statement: outcome(client, statement) for statement in due}
     assert seen == due, f"one product has no units, and they gave {seen}"
+
+
+@case
+def a_recheck_of_only_the_assignments_does_not_start_over():
+    """To start over would choose the key 0."""
+    setup = "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (0, 0), (1, 0); CREATE TABLE u (i INT); INSERT INTO u VALUES (1)"
+    update = "UPDATE t SET n = n + 1 WHERE k IN (SELECT i FROM u ORDER BY i LIMIT 1) AND GATE"
+    with GatedCluster() as cluster:
+        seen = raced(cluster, setup, update, "INSERT INTO u VALUES (0); UPDATE t SET n = 100 WHERE k = 1")
+        assert seen == ("UPDATE 1", [(0, 0), (1, 101)]), f"it gave {seen}"

@@ -258,7 +258,9 @@ pub(super) async fn returned(
     let mut returned = Returned { columns: Vec::new(), batches: VecDeque::new(), memory };
     let steps = if returning.deletes { first } else { workspace.writes().len() };
     let schema = &returning.table.schema;
-    let (sharing, batches) = (bindings.rerun_as("RETURNING"), writes.iter().flat_map(|write| &write.batches).count());
+    // A kept subquery is computed whole, so small batches are gathered, and a statement that needs only one query keeps none.
+    let (sharing, mut bindings) = (bindings.rerun_as("RETURNING"), bindings);
+    let (mut gathered, mut gathered_bytes) = (Vec::new(), 0);
     for write in &writes {
         let has_same_schema = write.table.schema.version == schema.version;
         for buffered in &write.batches {
@@ -270,8 +272,12 @@ pub(super) async fn returned(
             let mut stored = RowsByKey::new(steps, &returning.table, &scope.snapshot, &keys).with_versions();
             let mut changes = changes.iter();
             while let Some(entries) = stored.next_piece(workspace.overlay()).await? {
-                // A kept subquery is computed whole, so a statement of only one piece does without.
-                let bindings = if batches > 1 || entries.len() < keys.len() { &sharing } else { bindings };
+                if gathered_bytes >= workspace.resources().settings.batch_bytes / 2 {
+                    bindings = &sharing;
+                    add_returned(workspace, &mut returned, returning, &gathered, scope, bindings).await?;
+                    gathered.clear();
+                    gathered_bytes = 0;
+                }
                 // A change that a higher version overrules writes nothing, and so returns nothing.
                 let written = entries.into_iter().zip(&mut changes).filter(|(entry, change)| !entry.outranks(change));
                 let rows = written.filter_map(|(entry, change)| {
@@ -285,13 +291,12 @@ pub(super) async fn returned(
                     })
                 });
                 let rows = rows.collect::<Result<Vec<_>>>()?;
-                add_returned(workspace, &mut returned, returning, &rows, scope, bindings).await?;
+                gathered_bytes += rows.iter().map(Bytes::len).sum::<usize>();
+                gathered.extend(rows);
             }
         }
     }
-    if returned.columns.is_empty() {
-        add_returned(workspace, &mut returned, returning, &[], scope, bindings).await?;
-    }
+    add_returned(workspace, &mut returned, returning, &gathered, scope, bindings).await?;
     Ok(returned)
 }
 

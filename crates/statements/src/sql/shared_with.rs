@@ -2,8 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Insert, OnConflictAction, OnInsert, SetExpr, Statement};
-use silt_sql::walk::{Tree, walk_relations};
+use datafusion::sql::sqlparser::ast::{self, Insert, OnConflictAction, OnInsert, SetExpr, Statement, Visitor};
+use silt_sql::walk::{Tree, walk, walk_relations};
 
 pub(super) fn may_read_again(with: Option<&ast::With>, statement: &Statement) -> bool {
     match statement {
@@ -30,4 +30,18 @@ fn clauses_read_a_relation(insert: &Insert) -> bool {
 
 fn reads_a_relation(clause: &impl Tree) -> bool {
     walk_relations(clause, |_| ControlFlow::Break(())).is_break()
+}
+
+pub(super) fn has_subquery(clause: &impl Tree) -> bool {
+    struct FindsSubquery;
+
+    impl Visitor for FindsSubquery {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            ControlFlow::Break(())
+        }
+    }
+
+    walk(clause, &mut FindsSubquery).is_break()
 }

@@ -40,6 +40,7 @@ use silt_txn::{checks, convert};
 use super::column_source::ColumnSource;
 use super::recheck::{Recheck, RecheckRules};
 use super::request::UpdateRequest;
+use super::shared_with::has_subquery;
 use super::{Done, by_key, point, target};
 
 /// The relation that takes the target's place when only some of its rows are read.
@@ -327,6 +328,15 @@ impl PreparedUpdate {
         !self.bindings.statement.has_unkept_subquery()
     }
 
+    /// Rows that still match need only the assignments, which may have no subquery.
+    fn may_recheck(&self, rows: &RowsToRecheck) -> bool {
+        let assigns_subquery = || match &*self.query.body {
+            ast::SetExpr::Select(select) => has_subquery(&select.projection),
+            _ => true,
+        };
+        self.may_run_again() || (rows.unsure.is_empty() && (rows.matching.is_empty() || !assigns_subquery()))
+    }
+
     /// Whether a table that its subqueries or joins read has been written since.
     fn has_outdated_inputs(&self, workspace: &Workspace, now: &ReadSnapshot) -> bool {
         let mut rest = self.query.clone();
@@ -380,7 +390,7 @@ impl PreparedUpdate {
                 }
             }
             workspace.keep(redone, kept.finish(table.id, schema.version)).await?;
-            if rows.memory.bytes() >= RECHECK_BYTES as u64 && self.may_run_again() {
+            if rows.memory.bytes() >= RECHECK_BYTES as u64 && self.may_recheck(rows) {
                 self.recheck(workspace, rows, redone).await?;
             }
         }
@@ -432,7 +442,7 @@ impl Redo for PreparedUpdate {
             for buffered in &conflicting.batches {
                 let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 self.redo_batch(workspace, &batch, &rules, &deleted, first_read, (&mut redone, &mut rows)).await?;
-                if rows.memory.bytes() > 0 && !self.may_run_again() {
+                if !self.may_recheck(&rows) {
                     return Ok(None);
                 }
             }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CaseWhen, Expr, JoinConstraint, JoinOperator, MergeAction, MergeClauseKind, MergeInsertKind,
-    TableFactor, TableWithJoins, Visitor, VisitorMut,
+    TableFactor, TableWithJoins, VisitorMut,
 };
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
@@ -27,11 +27,12 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_query::Overriding;
 use silt_sql::types::Parameter;
-use silt_sql::walk::{walk, walk_mut};
+use silt_sql::walk::walk_mut;
 use silt_txn::values::literal::{Bindings, parameters_in};
 use silt_txn::values::syntax;
 
 use crate::sql::parameters::{ParameterPlaces, both_text_and_char};
+use crate::sql::shared_with::has_subquery;
 use crate::sql::target;
 
 /// The name of that subquery, and of its column.
@@ -195,7 +196,7 @@ impl<'a> MergeRequest<'a> {
     }
 
     fn chooses_apart(&self) -> bool {
-        self.clauses.iter().any(|clause| walk(&clause.condition, &mut FindsSubquery).is_break())
+        self.clauses.iter().any(|clause| has_subquery(&clause.condition))
     }
 
     pub fn choice(&self) -> Expr {
@@ -270,16 +271,6 @@ impl<'a> MergeRequest<'a> {
                 equalities.iter().any(|(ours, theirs)| is_same(ours, &self.old_value(column)) && is_same(theirs, value))
             })
         })
-    }
-}
-
-struct FindsSubquery;
-
-impl Visitor for FindsSubquery {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
-        ControlFlow::Break(())
     }
 }
 

@@ -227,20 +227,18 @@ pub(crate) async fn check_standing(workspace: &mut Workspace, table: &Table, key
     let named = workspace.resources().engine.log().keys_written_lately(table.id, hashes, since, now.lsn()).await?;
     let is_named = named.is_some();
     let mut conflicting = Conflicting::new(workspace.writes(), steps.clone(), now.lsn(), named);
-    if !is_named {
-        conflicting.changes(workspace, usize::MAX).await?;
-    }
+    let is_searched = !is_named && conflicting.changes(workspace, usize::MAX).await?.is_some();
     // A search of the entries serves all the steps' keys, and is too dear to repeat for the next statement.
-    let covered = if !is_named && conflicting.keys.is_some() { &KeySelection::All } else { keys };
+    let covered = if is_searched { &KeySelection::All } else { keys };
     for step in steps.into_iter().rev() {
         let write = write_at(workspace.writes(), step).0;
-        let (picked, _buffer) = write.pick(conflicting.keys.as_ref().unwrap_or(keys), workspace.resources()).await?;
+        let (picked, _buffer) = write.pick(conflicting.keys.as_ref().unwrap_or(covered), workspace.resources()).await?;
         if !picked.batches.is_empty() && conflicting.overtakes(workspace, step, &picked).await? {
             return Err(row_changed(table));
         }
         // Rows that only look the same are left in doubt, since the state machine may still remember their keys.
         let write = workspace.writes_mut().table_write_at(step);
-        if conflicting.keys.is_some() && write.hashes_read().all(|hash| covered.contains(hash)) {
+        if (is_named || is_searched) && write.hashes_read().all(|hash| covered.contains(hash)) {
             write.basis.iter_mut().for_each(|basis| basis.since = now.lsn());
         }
     }
