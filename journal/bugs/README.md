@@ -638,6 +638,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [AW-5: An appending load hid a write of the same values](aw-5-a-load-ends-the-search.md)
 - [AW-6: A block that read its own row late forgot a conflict](aw-6-a-late-read-forgives-a-conflict.md)
 - [AW-7: `DO NOTHING RETURNING` started over for rows that it left alone](aw-7-do-nothing-starts-over.md)
+- [AX-1: After an appending load, each statement of a block read the log again](ax-1-searches-after-a-load.md)
+- [AX-2: An `UPDATE` started over although its recheck needed no subquery](ax-2-a-needless-start-over.md)
+- [AX-3: A `RETURNING` of two rows failed on rows that it never needed](ax-3-a-small-returning-keeps-subqueries.md)
 - [AX-4: A rolling restart ends a repeatable read that shares a slow query's list of parts](ax-4-a-shared-list-is-refused.md)
 - [CI-1: The test of a spread table counts hedges](ci-1-a-test-counts-hedges.md)
 - [CI-2: A cancelled export spoils the next one](ci-2-a-cancelled-exports-claim.md)
