@@ -611,9 +611,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [AH-5: Last spaces beside a `CHAR(n)`, in a list or among choices](ah-5-last-spaces-in-lists-and-choices.md)
 - [AH-6: A table that is rewritten and then dropped leaves rows that never stood together](ah-6-a-rewritten-and-dropped-table.md)
 - [AH-7: Adding a topic again takes a source past the stop at a policy's column](ah-7-a-topic-is-added-again.md)
-- [AL-1, AL-4: Two more plans show what a policy hides](al-1-a-plan-of-the-past.md)
+- [AL-1: A plan of the past shows what a policy hides](al-1-a-plan-of-the-past.md)
 - [AL-2: A returning policy knows an undropped table's columns only by name](al-2-a-policy-over-an-undropped-table.md)
 - [AL-3: `silt.nodes` says `up` for a node that is far behind (open)](al-3-sql-shows-a-lagging-node-up.md)
+- [AL-4: `EXPLAIN ANALYZE` through an owner's view counts the rows that a policy hides](al-4-a-plan-counts-hidden-rows.md)
 - [AL-5: A log node with a hung disk, and a query node without the catalog, stay ready](al-5-ready-with-a-hung-disk.md)
 - [AL-6: A numbered `DROP SNAPSHOT` takes effect on a resend](al-6-a-numbered-drop-of-a-snapshot.md)
 - [AL-7: A `FILL` that says that nothing was written leaves its column held](al-7-a-fill-that-fails-has-committed.md)
@@ -1023,8 +1024,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [TO-4: An upgrade changes the answers of views over system tables](to-4-views-over-system-tables.md)
 - [TU-1: `EXPLAIN` through a view prints values of rows that a policy hides](tu-1-a-plan-shows-a-hidden-value.md)
 - [TU-2: On a mirror from Kafka, dropping or renaming a policy's column opens every later row](tu-2-a-topic-drops-a-policys-column.md)
-- [TU-3, TU-5: A policy that `UNDROP` or a clone brings back can pass every row](tu-3-a-policy-that-returns-is-stale.md)
+- [TU-3: A policy that `UNDROP` or a clone brings back can pass every row](tu-3-a-policy-that-returns-is-stale.md)
 - [TU-4: In the past, a policy passes every row once its subquery's column has been dropped](tu-4-a-policy-of-the-past-loses-a-column.md)
+- [TU-5: An open `CLONE` commits a stale policy if another session renames a column of its subquery](tu-5-an-open-clone-commits-a-stale-policy.md)
 - [TU-6: A value that ends in a space has two types beside a `CHAR(n)`](tu-6-last-spaces-beside-a-char.md)
 - [U-1: A load that a swap overtakes is divided between two tables](u-1-a-load-across-a-swap.md)
 - [U-2: A partitioned frame of pandas loses its ids](u-2-a-partitioned-range-index.md)
