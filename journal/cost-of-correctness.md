@@ -225,3 +225,22 @@ Those up to `9339b63e`, which include H-20, were measured in the same way. All s
 | requests to the store, dollars an hour | 0.56, 0.58, 0.56 | 0.66, 0.65, 0.66 | **18% worse** |
 
 Nobody's wait has changed. The last three rows are worse in every run, and the two before them in two runs of three. Reading objects back would explain the `GET`s, but no fix was measured alone.
+
+## The fixes of raced writes, markers, proposals and undo
+
+Those from `23853d40` to `fa64dbf8` were measured together, by `silt bench --size quick --warm-up 20 --measure 60`, in three alternating runs each on 32 AMD EPYC cores. Each run had a new seed, and all 19,564 answers that were checked were right.
+The host was crowded in the last old run and the last two new ones, whose CPUs waited over 1,100 s for it, against at most 260 s. **The last old run did not count,** since its stream fell short.
+
+| | `23853d40` | `fa64dbf8` |
+|---|---|---|
+| dashboard p50, ms | 56, 53, 346 | 46, 51, 85 |
+| dashboard p99, ms | 174, 164, 1,085 | 152, 132, 506 |
+| acknowledgment p50, ms | 10, 9, 135 | 8, 9, 15 |
+| acknowledgment p99, ms | 45, 40, 1,767 | 24, 28, 176 |
+| CPU for a change, µs | 18.2, 16.6, 19.8 | 17.4, 19.6, 21.0 |
+| the log's leader, cores | 0.73, 0.71, 0.61 | 0.67, 0.68, 0.70 |
+| delta nodes' memory, GiB | 7.9, 7.2, 8.5 | 7.7, 6.6, 7.0 |
+| load, thousand rows a second | 977, 1,020, 968 | 1,140, 1,032, 781 |
+| `GET`s from the store | 9,074, 8,132, 10,460 | 8,384, 7,515, 11,072 |
+
+No cost shows, but the range is wide, so a small one could hide in it. No fix was measured alone, and later ones are not in these runs. This job has only blind writes, so it says nothing of the repairs of raced ones, which now read entries of the log.
