@@ -141,6 +141,7 @@ They cannot be checked out, and the code of the designs that lost then is gone, 
 - [Roles, passwords and TLS](security.md)
 - [An independent review of the security page](security-review.md)
 - [What is promised beyond the frozen list](promises-since-the-release.md)
+- [What the tests of `23853d40` and its fixes ran, and their leads](leads-of-the-attacks.md)
 - [Row-level security](row-level-security.md)
 - [A new sort key, and rows that expire](sort-keys-and-expiry.md)
 - [Stale mirrors, and what a query costs](stale-mirrors.md)
